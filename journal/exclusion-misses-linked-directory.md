@@ -10,6 +10,7 @@
 
 **Cost.** A start with new exclusions resolves those locations, so it waits for a hung mount even if the job reads only copies.
 A tester showed that a job of 4c9f779 that divides a linked directory by exclusions is now refused once an omitted source returns.
+That is open (`test_older_job_keeps_its_division_of_a_linked_directory`). No fix was tried, and this one stays because the leak is worse.
 
 **Open.** Separate directories with a copied or linked file still share no exclusions. Comparing all files by content
 [was the first rule](row-identity.md#whose-exclusions-apply-to-a-source), and removed rows from an independent source. A job may also exclude

@@ -12,7 +12,7 @@ because one wide row pads the arrays of all 65,536 rows of its chunk.
 **Cost.** Those arrays grow by up to a tenth.
 
 **Open.** A single turn or list item after the 32 longest still has no key, so a copy with one more turn is missed. A tester showed
-the same for a text after three more shared ones (`test_question_after_35_shared_columns_is_found`). Which of a row's values
+the same for a text after three more shared ones, or after 35 shared columns (`test_question_after_35_shared_values_is_found`). Which of a row's values
 are shared is known only after its chunk has been read, and keeping all of them until then has no memory bound.
 
 **Tests.** `test_row_with_over_32_shared_examples_is_found`, and

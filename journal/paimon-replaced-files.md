@@ -6,4 +6,6 @@
 - **Fix:** They are Avro, so `index` compares the row counts of the Parquet footers with the latest snapshot instead. It also refuses
   schemas under which files differ from rows. An append table is still indexed. Only those three kinds were written by pypaimon.
 - **Cost:** Two more reads per file of such a table.
+- **Open:** DuckLake lists its current files in a database, which `index` is not given. Refusing its file names was not tried, and no
+  DuckLake writer was run. `test_replaced_file_of_a_ducklake_table_is_not_indexed` only imitates its directory, and is expected to fail.
 - **Test:** `test_paimon_table_with_updates_is_refused`.

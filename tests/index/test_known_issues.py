@@ -11,7 +11,9 @@ import pytest
 from exactstream import Source, remove_copies
 from exactstream.errors import ConfigurationError, DataError
 from exactstream.storage import open_store
+from exactstream.storage.posix import PosixStore
 from exactstream.storage.remnants import clean_remnants
+from tests.index.layouts import create_uuid
 from tests.index.test_erased_rows import build_version_2
 from tests.index.test_row_keys import write_rows
 from tests.index.test_shared_prompts import (
@@ -112,6 +114,35 @@ def test_exclusion_follows_a_file_that_was_split_between_version_2_builds():
 
 
 @expect_failure(raises=pytest.fail.Exception, reason="only 35 values of a row are classified")
-def test_question_after_35_shared_columns_is_found():
-    columns = {f"example_{index}": create_text(f"example {index}", 300) for index in range(35)}
+@pytest.mark.parametrize("list_length", [0, 32])
+def test_question_after_35_shared_values_is_found(list_length):
+    texts = [create_text(f"example {index}", 300 - index) for index in range(35)]
+    columns = {f"text_{index}": text for index, text in enumerate(texts[list_length:])}
+    columns["examples"] = texts[:list_length]
     check_erased_copy([columns | {"q": create_text(index, 50)} for index in range(100)], score=int)
+
+
+@expect_failure(raises=ConfigurationError, reason="a returning source inherits all exclusions")
+def test_older_job_keeps_its_division_of_a_linked_directory(monkeypatch):
+    write_keys("b.jsonl", B)
+    Path("link").symlink_to("data")
+    rebuild_index()
+    rebuild_index("other", "link")
+    sources = {
+        "a": Source("index", excluded_paths=["b.jsonl"], allow_repeated_rows=True),
+        "b": Source("other", excluded_paths=["a.jsonl"], allow_repeated_rows=True),
+    }
+    with monkeypatch.context() as patcher:  # 4c9f779 resolved no links.
+        patcher.setattr(PosixStore, "resolve_location", lambda store: store.location)
+        keys = read_keys(sources, "job", 1) | read_keys({"a": sources["a"]}, "job", 1)
+    assert keys | read_keys(sources, "job") == {*A, *B}
+
+
+@expect_failure(reason="only the table's database shows which files are current")
+def test_replaced_file_of_a_ducklake_table_is_not_indexed():
+    Path("data/a.jsonl").unlink()
+    for number, text in enumerate(["<<replaced>>", "<<current>>"]):
+        write_rows(f"ducklake-{create_uuid(number)}.parquet", [{"text": text}])
+    with suppress(ConfigurationError):
+        rebuild_index()
+        assert read_keys() == {"current"}
