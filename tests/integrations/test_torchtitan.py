@@ -182,3 +182,11 @@ def test_arguments_are_checked_only_against_the_loaded_state(tmp_path):
         assert loader.state_dict().keys() == steps[0][1].keys()  # PyTorch's load calls it first.
         loader.load_state_dict(steps[0][1])
         assert next(loader).input.tolist() == steps[1][0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trainer's step size is unknown")
+def test_job_without_checkpoints_completes_its_last_step(tmp_path):
+    microbatches = read_adapter(tmp_path)
+    # With three loader steps in each of its own, torchtitan cancels a step that has fewer than 12.
+    trained = microbatches[: len(microbatches) // 12 * 12]
+    assert count_targets(trained) == count_targets(microbatches)
