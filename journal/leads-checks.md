@@ -18,6 +18,10 @@ History 1183 had been failing again, also on 4c9f779. A skip that is repeated at
 branch](skips-as-rows.md), so a source of that branch keeps its build. The oracle still expected the latest build. It now expects
 exactly the branch's, and seeds 1000 to 1399 pass.
 
+Simulation 2352 failed because of its oracle. One rank of one run had received the skipped step, and no other run had. The rollback
+took that run's rows, but the oracle expected those of a run without a step. Where no run has delivered a step to all ranks, it now expects
+exactly the rows of the last run that delivered it to some.
+
 | Lead | Outcome |
 |---|---|
 | `show --step` said "the transform differs". | [Fixed](show-refused-valid-jobs.md) |

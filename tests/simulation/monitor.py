@@ -327,6 +327,13 @@ class Monitor:
             if {k for k in steps if run.resumed.state.step <= k < stop}
             - run.resumed.skipped_rows.keys()
         ]
+        partial_runs = [  # The snapshot and the record show that some rank got one of the steps.
+            run
+            for run in stop_steps
+            if (status := self._read_status(rollback, run, object_names))
+            and {k for k in steps if k in run.receivers and k < status.consumed_step}
+            - run.resumed.skipped_rows.keys()
+        ]
         for step in steps:
             runs = [
                 run
@@ -334,7 +341,7 @@ class Monitor:
                 if (stop if run in reaching_runs else run.resumed.state.step) > step
                 or run.resumed.skipped_rows.keys() >= {k for k in steps if k >= stop}
             ]
-            runs += reaching_runs
+            runs += reaching_runs + partial_runs
             runs += [
                 run
                 for run, stop in stop_steps.items()
@@ -364,13 +371,17 @@ class Monitor:
             <= object_names
         ]
 
-    def _read_stop_step(self, rollback, run, object_names):
-        """Return the first step that `run` did not train, by the snapshot that `rollback` saw."""
+    def _read_status(self, rollback, run, object_names):
         if (name := get_status_name(run.run_number)) not in object_names:
-            return math.inf
+            return None
         objects = self.objects | rollback.store.read_results
         store = SimpleNamespace(location=self.location, read_object=objects.get)
-        if (step := read_object(store, name, RunStatus).stop_step) is None:
+        return read_object(store, name, RunStatus)
+
+    def _read_stop_step(self, rollback, run, object_names):
+        """Return the first step that `run` did not train, by the snapshot that `rollback` saw."""
+        status = self._read_status(rollback, run, object_names)
+        if status is None or (step := status.stop_step) is None:
             return math.inf
         worker_count = run.launch.settings.worker_count
         later = [

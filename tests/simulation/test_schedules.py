@@ -60,7 +60,7 @@ def test_seed_replays_the_same_events_in_another_process(pytestconfig):
     assert traces[0] == traces[1]
 
 
-@pytest.mark.parametrize("seed", [1_000_001_470, 1_000_011_039])
+@pytest.mark.parametrize("seed", [2352, 1_000_001_470, 1_000_011_039])
 def test_skip_selects_the_run_of_a_partly_delivered_step(seed):
     assert run_schedules([seed]).failures == []
 
