@@ -5,7 +5,30 @@
   resume logs no such metric, Lightning raises, where an uninterrupted run uses the previous value.
 - **Cause:** Lightning saves before this scheduler's step, and omits that step in an epoch that it has resumed, because checkpoints
   hold no metrics. The Hugging Face Trainer saves at an epoch's last step before that epoch's evaluation, and resumes in the next epoch.
-- **Fix:** Open, and none was tried. The adapters would have to store the metrics of a partial epoch, or run an omitted evaluation with
-  its early stopping and its save of the best model.
+- **Fix:** Open. The attempts below came too late to be tested for release 0.2.
 - **Test:** `test_resume_keeps_the_steps_of_a_plateau_scheduler` and `test_resume_at_the_end_of_an_epoch_keeps_its_evaluation`, both
   expected to fail.
+
+## Attempts
+
+For Lightning, the checkpoint stored the monitored metric, a resume replayed a missing scheduler step with it, and the resumed epoch
+ended with a step. A job of four epochs of three steps was resumed from every checkpoint. These steps' resumes differed from an uninterrupted run:
+
+| Metric | Saves | Without the attempt | With it |
+|---|---|---|---|
+| Of the validation | After each epoch or validation | 9 | None |
+| Of the validation | After each step | 7 to 9 | 6 |
+| The epoch's training mean | After each epoch | 9 | None |
+| The epoch's training mean | After each step | 7 to 9 | 1, 2 and 6 to 8 |
+| Of each step | After each step | 3 to 11 | None |
+
+It thus made correct resumes wrong. A save at an epoch's last step holds the previous epoch's metric, and a resumed epoch's mean covers
+only its remaining steps. A version limited to the other cases remains to be tried.
+
+For `LoaderTrainer`, the checkpoint recorded a pending evaluation, and the resume ran it before the first batch. That passed the test.
+It still ignored `eval_delay`, `ignore_keys_for_eval` and a callback that stops the training at that evaluation, and remains to be completed.
+
+## Weight averages per epoch
+
+After a resume from a step's save at an epoch's last batch, Lightning also omits `on_train_epoch_end`. A `WeightAveraging` that updates
+there lacks that epoch: a weight ended at 1.5 instead of 1.25 (`test_resume_keeps_the_update_of_an_average_per_epoch`). No fix was tried.

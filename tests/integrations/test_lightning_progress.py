@@ -14,6 +14,7 @@ from lightning.pytorch.callbacks import (
     ModelCheckpoint,
     OnExceptionCheckpoint,
     StochasticWeightAveraging,
+    WeightAveraging,
 )
 from lightning.pytorch.utilities.exceptions import MisconfigurationException
 
@@ -186,6 +187,26 @@ def test_resume_keeps_the_steps_of_a_plateau_scheduler(fit_model, tmp_path, trig
     expected = fit_model(PlateauModule(), callbacks=[callback], limit_train_batches=batch_limit)
     path = min((tmp_path / "model").iterdir())
     check_resumed_model(fit_model(PlateauModule(), path, limit_train_batches=batch_limit), expected)
+
+
+@pytest.mark.parametrize(
+    "step",
+    [
+        3,
+        pytest.param(
+            4, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
+        ),
+    ],
+)
+def test_resume_keeps_the_update_of_an_average_per_epoch(fit_model, tmp_path, step):
+    class EpochAveraging(WeightAveraging):
+        def should_update(self, step_idx=None, epoch_idx=None):
+            return epoch_idx is not None
+
+    callback = ModelCheckpoint(tmp_path, "{step}", save_top_k=-1, every_n_train_steps=step)
+    expected = fit_model(RecordingModule(), None, [EpochAveraging(), callback])
+    model = fit_model(RecordingModule(), tmp_path / f"step={step}.ckpt", [EpochAveraging()])
+    check_resumed_model(model, expected)
 
 
 def test_recorded_model_restores_the_groups_of_a_finetuning_callback(fit_model, tmp_path):
