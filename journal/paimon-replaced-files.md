@@ -8,4 +8,5 @@
 - **Cost:** Two more reads per file of such a table.
 - **Open:** DuckLake lists its current files in a database, which `index` is not given. Refusing its file names was not tried, and no
   DuckLake writer was run. `test_replaced_file_of_a_ducklake_table_is_not_indexed` only imitates its directory, and is expected to fail.
-- **Test:** `test_paimon_table_with_updates_is_refused`.
+- **Regression:** A model that tested the fix found that a new column comment was refused too. Comments are now ignored.
+- **Tests:** `test_paimon_table_with_updates_is_refused` and `test_paimon_table_may_add_a_column_comment`.

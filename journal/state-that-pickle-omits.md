@@ -14,5 +14,6 @@ found that a dict with a process's temporary path or file descriptor was copied 
 Nothing shows whether the program has changed a result.
 
 **Cost.** An attribute that cannot be pickled now has the effect of any other such part, instead of being dropped.
+`test_array_subclass_may_have_an_unused_lock` is expected to fail.
 
 **Tests.** `tests/loader/test_copied_state.py`

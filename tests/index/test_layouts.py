@@ -367,3 +367,10 @@ def test_paimon_table_with_updates_is_refused(corpus, index_directory, path, cha
     for directory in (corpus.directory, corpus.directory / "bucket-0"):
         with pytest.raises(ConfigurationError, match=r"Paimon table.*Export"):
             build_index(directory, index_directory)
+
+
+def test_paimon_table_may_add_a_column_comment(corpus, index_directory):
+    layouts.write_paimon_table(corpus)
+    fields = [field | {"description": "A comment"} for field in layouts.PAIMON_SCHEMA["fields"]]
+    corpus.write_json("schema/schema-1", layouts.PAIMON_SCHEMA | {"fields": fields})
+    assert build_index(corpus.directory, index_directory).row_count == corpus.row_count

@@ -6,11 +6,13 @@ import enum
 import functools
 import os
 import sys
+import threading
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
+from exactstream import ConfigurationError
 from tests.loader.test_pipeline_process import read_rows
 
 
@@ -120,3 +122,10 @@ def test_array_subclass_keeps_its_attributes(arguments, process_count):
         (Audio, 44_100, [0, 1, 2, 3]),
         (Audio, 8000, [0, 2]),
     ]
+
+
+@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="the lock cannot be pickled")
+def test_array_subclass_may_have_an_unused_lock(arguments):
+    noise = create_audio(8000)
+    noise.lock = threading.Lock()
+    assert call_in_child(arguments, lambda: noise.tolist()) == [0, 1, 2, 3]

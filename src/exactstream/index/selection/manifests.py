@@ -257,10 +257,11 @@ def _read_paimon_table(table: _Table) -> set[str]:
     count_rows = partial(_count_parquet_rows, table)
     row_count = sum(map_requests(count_rows, paths, is_concurrent=table.store.has_high_latency))
     options = schemas[-1].get("options") or {}
+    field_lists = [[field | {"description": None} for field in s["fields"]] for s in schemas]
     if (
         row_count != snapshot.get("totalRecordCount")
         or schemas[-1]["primaryKeys"]
-        or any(field not in schemas[-1]["fields"] for s in schemas for field in s["fields"])
+        or any(field not in field_lists[-1] for fields in field_lists for field in fields)
         or any(str(options.get(name)).lower() == "true" for name in _PAIMON_UPDATE_OPTIONS)
     ):
         raise ConfigurationError(
