@@ -12,7 +12,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from exactstream import ConfigurationError
+from exactstream.errors import ConfigurationError
 from tests.loader.test_pipeline_process import read_rows
 
 
