@@ -374,3 +374,26 @@ def test_paimon_table_may_add_a_column_comment(corpus, index_directory):
     fields = [field | {"description": "A comment"} for field in layouts.PAIMON_SCHEMA["fields"]]
     corpus.write_json("schema/schema-1", layouts.PAIMON_SCHEMA | {"fields": fields})
     assert build_index(corpus.directory, index_directory).row_count == corpus.row_count
+
+
+def write_overwritten_paimon_partition(corpus, file_prefix):
+    """The second file of `language=en` replaces the first."""
+    corpus.write_json("schema/schema-0", layouts.PAIMON_SCHEMA)
+    for number, language in enumerate(["de", "en", "en"]):
+        name = f"{file_prefix}{layouts.create_uuid(number)}-0.parquet"
+        corpus.write_shard(f"language={language}/bucket-0/{name}", row_count=5)
+    corpus.write_file(f"manifest/manifest-list-{layouts.create_uuid(0)}-0")
+    corpus.write_json("snapshot/snapshot-3", {"totalRecordCount": 10})
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the prefix must be data-")
+def test_overwritten_paimon_partition_with_a_file_prefix_is_refused(corpus, index_directory):
+    write_overwritten_paimon_partition(corpus, "part-")
+    with pytest.raises(ConfigurationError, match="Paimon table"):
+        build_index(corpus.directory / "language=en", index_directory)
+
+
+@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="only the total is compared")
+def test_unchanged_paimon_partition_is_indexed(corpus, index_directory):
+    write_overwritten_paimon_partition(corpus, "data-")
+    assert build_index(corpus.directory / "language=de", index_directory).row_count == 5

@@ -35,6 +35,7 @@ from exactstream import (
     list_checkpoints,
     roll_back_to_checkpoint,
 )
+from exactstream.checkpoint.names import SAVED_MODEL_DIRECTORY
 from exactstream.errors import ConfigurationError, RunSupersededError
 from exactstream.integrations.lightning import LoaderDataModule
 from tests.integrations.jobs import run_workers
@@ -933,3 +934,13 @@ def test_hook_reads_the_build_of_the_named_model(create_trainer, tmp_path):
     data_module = LoaderDataModule(partial(create_loader, [row_id]))
     create_trainer().fit(model := SamplingModule(), data_module, ckpt_path=path)
     assert model.counts.tolist() == [int(key not in (row_id, 48, 49)) for key in range(50)]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the write is not awaited")
+def test_asynchronous_deepspeed_save_after_fit_is_recorded(small_corpus, tmp_path):
+    if not find_spec("deepspeed"):
+        pytest.skip("needs deepspeed")
+    script = Path(__file__).with_name("lightning_final_save_worker.py")
+    run_workers(1, script, small_corpus.index_location, tmp_path)
+    if not any((tmp_path / "data" / SAVED_MODEL_DIRECTORY).glob("*")):
+        pytest.fail("the checkpoint location has no record of final.ckpt")

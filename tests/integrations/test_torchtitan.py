@@ -190,3 +190,10 @@ def test_job_without_checkpoints_completes_its_last_step(tmp_path):
     # With three loader steps in each of its own, torchtitan cancels a step that has fewer than 12.
     trained = microbatches[: len(microbatches) // 12 * 12]
     assert count_targets(trained) == count_targets(microbatches)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the whole loader step is padded")
+def test_trainer_step_smaller_than_a_loader_step_has_targets(tmp_path):
+    microbatches = read_adapter(tmp_path, global_batch_size=128)
+    # With two trainer steps in each loader step, torchtitan takes 32 microbatches for one.
+    assert all(count_targets(microbatches[i : i + 32]) for i in range(0, len(microbatches), 32))

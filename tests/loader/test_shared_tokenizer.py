@@ -9,7 +9,7 @@ from exactstream import Loader
 from tests.support.packages import require_packages
 
 shared_tokenizer = lazy_text = None
-call_count = 0
+call_count = offset = 0
 
 
 def tokenize_row(tokenizer, lock, row):
@@ -161,3 +161,28 @@ def test_collate_that_assigns_a_global_keeps_its_padding_side(arguments, monkeyp
     with Loader(**arguments, collate=collate, prefetch_rows=0) as loader:
         tokenizer.padding_side = "left"
         assert {batch.collated for batch in loader} == {"right"}
+
+
+def reset_offset():
+    global offset
+    offset = 0
+
+
+def advance_offset_after_reset(_):
+    global offset
+    reset_offset()
+    offset += 1
+    return offset, shared_tokenizer.padding_side
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy has its own global")
+@require_packages("transformers")
+def test_collate_sees_the_reset_of_a_global_that_it_assigns(arguments, monkeypatch):
+    import tokenizers
+    from transformers import PreTrainedTokenizerFast
+
+    backend = tokenizers.Tokenizer(tokenizers.models.WordLevel({"pad": 0}, "pad"))
+    tokenizer = PreTrainedTokenizerFast(tokenizer_object=backend)
+    monkeypatch.setitem(globals(), "shared_tokenizer", tokenizer)
+    with Loader(**arguments, collate=advance_offset_after_reset) as loader:
+        assert {batch.collated for batch in loader} == {(1, "right")}
