@@ -1,6 +1,7 @@
 """Install the MinIO server that the tests use from conda-forge into .tools/minio."""
 
 import asyncio
+import os
 import shutil
 import sys
 from pathlib import Path
@@ -18,18 +19,21 @@ async def install_package() -> None:
     await rattler.install(records, PREFIX, show_progress=False)
 
 
-def main() -> None:
+def main() -> int:
     if (PREFIX / "bin/minio").exists():
-        return
+        return 0
     print(f"Installing {PACKAGE} into {PREFIX}", file=sys.stderr)
     try:
         asyncio.run(install_package())
     except Exception as error:
         print(f"cannot install {PACKAGE} from conda-forge: {error}", file=sys.stderr)
         if (executable := shutil.which("minio")) is None:
-            sys.exit("Put a minio executable from 2025 or later on PATH and run this again.")
+            message = "Put a minio executable from 2025 or later on PATH and run this again."
+            print(message, file=sys.stderr)
+            return 1
         print(f"Using {executable} instead", file=sys.stderr)
+    return 0
 
 
 if __name__ == "__main__":
-    main()
+    os._exit(main())  # After rattler has run, the interpreter's finalization can abort.
