@@ -76,7 +76,6 @@ def test_constructor_does_not_wait_for_the_fork_of_another_thread(start_worker):
     assert start_worker(program).wait() == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fork inherits _open_queues")
 def test_fork_has_no_first_collate_call_to_wait_for(start_worker):
     program = """
         import threading

@@ -7,6 +7,7 @@ waits until `next()` requests its step. See journal/collate-reused-its-buffer.md
 import copy
 import logging
 import math
+import os
 import threading
 import time
 import weakref
@@ -43,6 +44,7 @@ _DISCARDED_STEP = -2  # Precedes every `delivered_step`.
 
 logger = logging.getLogger(__name__)
 _open_queues: weakref.WeakValueDictionary[int, "CollationQueue"] = weakref.WeakValueDictionary()
+os.register_at_fork(after_in_child=_open_queues.clear)  # No thread there releases their locks.
 
 
 def _list_open_queues() -> list["CollationQueue"]:
