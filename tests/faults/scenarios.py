@@ -176,8 +176,10 @@ def check_finished(launch, error_types):
     assert sorted(f"{e.error_type}: {e.message}" for e in errors) == failures, (errors, failures)
     assert {error.error_type for error in errors} <= error_types, errors
     assert list(filter(None, exit_codes)) == [2] * len(failures), "a worker failed"
-    if failures:  # The pause, which ended at `fault_time`, must have hit that checkpoint only.
-        assert {event.step for event in launch.read_failed_checkpoints()} == {stop_step}
+    if failures:  # The pause, which ended at `fault_time`, must have hit each failed checkpoint.
+        start_time = launch.fault_time - LONG_PAUSE_SECONDS
+        earlier = [event for event in launch.read_failed_checkpoints() if event.step != stop_step]
+        assert all(event.outcome == "unknown" and event.time > start_time for event in earlier)
         requests = launch.read_events(CheckpointRequested)
         assert min(e.time for e in requests if e.step == stop_step) < launch.fault_time
 

@@ -331,7 +331,7 @@ class Monitor:
             run
             for run in stop_steps
             if (status := self._read_status(rollback, run, object_names))
-            and {k for k in steps if k in run.receivers and k < status.consumed_step}
+            and {k for k in steps if run.receivers.get(k) and k < status.consumed_step}
             - run.resumed.skipped_rows.keys()
         ]
         for step in steps:
