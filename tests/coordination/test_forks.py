@@ -95,3 +95,28 @@ def test_fork_has_no_first_collate_call_to_wait_for(start_worker):
         assert os.waitpid(process_id, 0)[1] == 0
     """
     assert start_worker(program).wait() == 0
+
+
+def test_fork_gets_no_other_rows_in_an_inherited_batch(start_worker):
+    program = """
+        import numpy as np
+        from exactstream.errors import TransformError
+
+        def collate_rows(rows):
+            buffer[:] = rows[0]["id"]
+            return buffer
+
+        buffer = np.zeros(4, int)
+        arguments |= {"collate": collate_rows, "checkpoint_location": None}
+        with Loader(**arguments) as loader:
+            _, batch = next(loader), next(loader)
+            if not (process_id := os.fork()):
+                with Loader(**arguments) as other:
+                    next(other).collated
+                try:
+                    os._exit(int(batch.collated[0] != batch.rows[0]["id"]))
+                except TransformError:
+                    os._exit(0)
+            assert os.waitpid(process_id, 0)[1] == 0
+    """
+    assert start_worker(program).wait() == 0

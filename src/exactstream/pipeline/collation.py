@@ -44,11 +44,19 @@ _DISCARDED_STEP = -2  # Precedes every `delivered_step`.
 
 logger = logging.getLogger(__name__)
 _open_queues: weakref.WeakValueDictionary[int, "CollationQueue"] = weakref.WeakValueDictionary()
-os.register_at_fork(after_in_child=_open_queues.clear)  # No thread there releases their locks.
 
 
 def _list_open_queues() -> list["CollationQueue"]:
     return list(filter(None, (reference() for reference in _open_queues.valuerefs())))
+
+
+def _replace_inherited_locks() -> None:
+    """No thread of a fork releases them. The queues stay, because it can read their batches."""
+    for queue in _list_open_queues():
+        queue.collator.lock = threading.Lock()
+
+
+os.register_at_fork(after_in_child=_replace_inherited_locks)
 
 
 def _create_overwrite_error(step: int, overwritten_result: str) -> TransformError:
