@@ -13,6 +13,9 @@
 found that a dict with a process's temporary path or file descriptor was copied too, which gave 581 of 1,000 rows other rows' data, so it was undone.
 Nothing shows whether the program has changed a result.
 
+The tests of enums then failed in a clean clone with Python 3.11.2, which pickles members by name and defines aliases differently.
+Members are now restored by value.
+
 **Cost.** An attribute that cannot be pickled now has the effect of any other such part, instead of being dropped.
 `test_array_subclass_may_have_an_unused_lock` is expected to fail.
 

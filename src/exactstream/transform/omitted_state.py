@@ -41,15 +41,19 @@ def add_enum_members(enum: type[Enum], reduction: tuple[Any, ...]) -> tuple[Any,
         | {"_name_": member._name_}  # A combination of flags loses its name.
         for member in members.values()
     ]
-    state = (set_class_state, (class_state, slot_state), members, attributes)
+    # Python 3.11.2 pickles a member by its name, which the new class may not have yet.
+    values = {name: member._value_ for name, member in members.items()}
+    state = (set_class_state, (class_state, slot_state), values, attributes)
     return create_enum, arguments, state, None, None, _set_enum_state
 
 
 def _set_enum_state(enum: type[Enum], state: tuple[Any, ...]) -> None:
-    set_class_state, class_state, members, attributes = state
+    set_class_state, class_state, values, attributes = state
+    members = {name: enum(value) for name, value in values.items()}
     set_class_state(enum, class_state)
     for (name, member), member_attributes in zip(members.items(), attributes, strict=True):
         vars(member).update(member_attributes)
-        if enum._member_map_.pop(name, None) is None and name not in vars(enum):
+        is_defined = name in vars(enum) or name in vars(Enum)  # The latter has `name` and `value`.
+        if enum._member_map_.pop(name, None) is None and not is_defined:
             type.__setattr__(enum, name, member)
         enum._member_map_[name] = member
