@@ -526,9 +526,23 @@ These ran with their default seeds on commit 1816e06, and three of the relayed j
 | `--relayed` | 4 jobs, 50 runs, 1,346 checkpoints | 0 |
 | Programs | 100 | 0 |
 | Lifecycles | 40 jobs, 491 launches | 0 |
-| `tests.faults.multi_node` | 15 launches with faults on MinIO, and 12 power losses of a disk | 1: its control job lost nothing. With `MINIO_FS_OSYNC=on`, another test's MinIO synced all disks at each write. |
+| `tests.faults.multi_node`, added for this repeat | 15 launches with faults on MinIO, and 12 power losses of a disk | 1: its control job lost nothing. With `MINIO_FS_OSYNC=on`, another test's MinIO synced all disks at each write. |
 
 With all ten fault jobs at once, and for six jobs on b20fb6c at a load above 200, launches exceeded their timeouts before any fault or the 180 s limit.
+
+These then ran on 2de7791 or ff886e8, which have the same source, at a load of about 200:
+
+| Check | Old seeds | New seeds | Failures |
+|---|---|---|---|
+| `tests.faults.campaign` | 70 jobs | 23 jobs of seed 1435 | 1: a pause of the coordinator left the outcomes of two checkpoints unknown, and the check allowed only one. Both were saved. It now allows that outcome for an earlier checkpoint during the pause. |
+| Small jobs; relayed jobs | 10; 1 | 4; 1 | 0 |
+| Programs; lifecycles | 100; 24 | 40; 12 | 0 |
+| Rebuilds; file variations | 120; 80 | 60; 20 | 0 |
+| `tests.faults.multi_node` | 1 | 1 | 0 |
+| `tests.histories` | 500 | | 4, [not yet explained](leads-from-tests-of-fixes.md) |
+
+`multi_node` covers less than the runs on real machines: at most 24 workers, and no packing, replicas, rollbacks, takedowns or clock skew.
+Its MinIO keeps unsynced writes.
 
 ## Not covered
 
