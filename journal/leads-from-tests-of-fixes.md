@@ -14,6 +14,6 @@ The models that tested the fixes since 4c9f779 left these leads. The other `lead
 - **Trainers:** no adapter has run on a GPU. Megatron's asynchronous local saves failed on CPUs, apparently because of the test's replacement for
   CUDA. The `toggle_model` call of `examples/train_lightning.py` raises under DeepSpeed's ZeRO.
 - **Histories:** seeds 213, 331, 352 and 446 of `tests.histories` fail, because a run refuses new `excluded_row_ids` as
-  [ambiguous](ambiguous-row-ids.md). The check does not model that refusal, and whether it is right in these four was not examined.
+  [ambiguous](ambiguous-row-ids.md). Each message names the documented case of a checkpoint before the source was added. The check does not model that refusal or run its remedy.
 - **Timing:** at a load above 200, a rank of `test_constructor_error_reaches_ranks_that_save_no_checkpoints` once raised the right error after
   31.8 s, with a limit of 30 s. The cause is unknown.

@@ -75,3 +75,8 @@ def test_skip_while_a_live_run_stores_its_resolution():
 
 def test_accepted_transform_change_in_the_tail_of_whole_documents():
     assert run_schedules([1_000_001_707]).failures == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row keeps its earlier measurement")
+def test_new_transform_version_is_accepted_after_other_columns_and_a_filter():
+    assert run_schedules([2_000_502_724]).failures == []
