@@ -15,5 +15,6 @@ with a hash of its token. That hash admits no worker. It only fails a launch tha
 **Open.** A rank 0 of release 0.1 gives the same rejection before and after its start, so a worker cannot tell it from the run before an upgrade.
 A launch that saves no checkpoints does not write that object.
 
-**Tests.** In `tests/coordination/test_live_coordinator.py`: `test_worker_raises_when_an_older_rank_0_rejects_it`,
-`test_worker_of_release_0_1_fails_the_launch`, and the expected failure `test_rank_0_of_release_0_1_fails_the_launch`.
+**Removed.** Both fixes served only launches that mix releases from before 0.2, and could not cover a rank 0 of 0.1. All workers of a run
+have one release, so they were deleted with their tests. From 0.2 on, rank 0 fails the launch of a worker with another protocol version:
+`test_worker_of_another_release_fails_the_launch` in `tests/coordination/test_live_coordinator.py`.

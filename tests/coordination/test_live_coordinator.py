@@ -3,17 +3,14 @@
 import pickle
 import socket
 import threading
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing
 
 import msgspec
 import pytest
-import xxhash
 from msgspec.structs import replace
 
-from exactstream import Loader, LoaderOptions
 from exactstream.checkpoint.history import list_checkpoints
 from exactstream.coordination.channel import Envelope, decode_frame, encode_frame
-from exactstream.coordination.membership import Membership
 from exactstream.coordination.messages import (
     PROTOCOL_VERSION,
     Abort,
@@ -21,22 +18,16 @@ from exactstream.coordination.messages import (
     ErrorDescription,
     Join,
     Leave,
-    Rejection,
 )
 from exactstream.coordination.transport.framing import MAX_JOIN_BYTES
-from exactstream.coordination.transport.rendezvous import StoreRendezvous
 from exactstream.errors import (
     CheckpointError,
     CheckpointOutcomeUnknownError,
-    CoordinationError,
-    LaunchError,
 )
 from exactstream.options import TimeoutOptions
 from exactstream.order.state import SourceCursors
-from exactstream.storage import open_store
 from tests.coordination.fuzzing import add_header
 from tests.coordination.loopback_run import SETTINGS, LoopbackRun
-from tests.support.loader_jobs import wait_until
 
 
 def encode_message(message):
@@ -128,57 +119,6 @@ def test_worker_of_another_release_fails_the_launch(run, version):
     run.start_worker()
     for worker in run.workers:
         assert f"rank 2 has {version}. Install one release" in str(worker.finished.result(60))
-
-
-def test_worker_of_release_0_1_fails_the_launch(arguments, monkeypatch):
-    monkeypatch.setenv("EXACTSTREAM_RUN_ID", "mixed")
-    store = open_store(arguments["checkpoint_location"])
-    options = LoaderOptions(timeouts=TimeoutOptions(launch_error_seconds=1))
-    with closing(Loader(**arguments, rank=0, world_size=2, options=options)) as loader:
-        wait_until(StoreRendezvous(store, "").list_entries, 60)
-        name = f"coordinators/{xxhash.xxh3_64_hexdigest(b'mixed')}"
-        wait_until(lambda: name in StoreRendezvous(store, "").list_names(), 60)
-        address = msgspec.json.decode(store.read_object(name))
-        join = Join(1, address["token"], 1, "release 0.1", replace(SETTINGS, world_size=2))
-        with socket.create_connection((address["host"], address["port"])) as connection:
-            connection.sendall(encode_message(join))
-            with pytest.raises(LaunchError, match="protocol version mismatch"):
-                next(loader)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see journal/older-rank-0.md")
-def test_rank_0_of_release_0_1_fails_the_launch(arguments, monkeypatch):
-    def reject_workers():
-        with suppress(OSError):
-            while True:
-                with server.accept()[0] as connection:
-                    connection.recv(4096)
-                    connection.sendall(encode_message(Rejection("protocol version mismatch")))
-
-    monkeypatch.setenv("EXACTSTREAM_RUN_ID", "mixed")
-    options = LoaderOptions(timeouts=TimeoutOptions(launch_error_seconds=1, join_seconds=3))
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        server.settimeout(5)
-        threading.Thread(target=reject_workers, daemon=True).start()
-        address = {"host": "127.0.0.1", "port": server.getsockname()[1], "token": "0" * 32}
-        name = f"coordinators/{xxhash.xxh3_64_hexdigest(b'mixed')}"
-        store = open_store(arguments["checkpoint_location"])
-        store.write_object(name, msgspec.json.encode(address | {"machine_name": None}))
-        with pytest.raises(CoordinationError) as raised:
-            Loader(**arguments, rank=1, world_size=2, options=options).__enter__()
-    assert "join_seconds" not in str(raised.value)
-
-
-def test_worker_raises_when_an_older_rank_0_rejects_it(store, monkeypatch):
-    def reject_as_older_release(_, join):
-        if join.worker:
-            raise CoordinationError("protocol version mismatch: rank 0 has 3, this rank has 4")
-
-    monkeypatch.setattr(Membership, "check_join", reject_as_older_release)
-    with closing(LoopbackRun(store, TimeoutOptions(join_seconds=3))) as run:
-        run.start_worker()
-        run.start_worker()
-        assert "join_seconds" not in str(run.workers[1].finished.result(60))
 
 
 def test_worker_of_another_release_does_not_end_a_started_run(run, store):

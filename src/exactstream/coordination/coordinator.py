@@ -155,8 +155,6 @@ class Coordinator:
                     return False
                 if not isinstance(envelope.message, Join):
                     raise CoordinationError("the first message must be Join")
-                if self.membership.is_legacy_join(envelope.message):
-                    self._refuse_release(envelope.message)
                 if envelope.message.needs_marker and self._markers and not self.error:
                     self.membership.check_join(envelope.message)
                     self._markers.send_marker(connection, envelope.message.nonce)

@@ -1,6 +1,5 @@
 """Which process holds each rank of a run."""
 
-import hashlib
 import hmac
 import math
 from dataclasses import dataclass, field
@@ -43,11 +42,6 @@ class Member:
     is_released: bool = False
     has_finished: bool = False  # It has sent `SessionEnd`.
     has_exited: bool = False  # It sent no `Leave`, and did not reconnect in time.
-
-
-def derive_legacy_token(token: str) -> str:
-    """Return the token with which a worker of release 0.1 can fail a launch, but not join it."""
-    return hashlib.sha256(token.encode()).hexdigest()
 
 
 def describe_difference(expected: Struct, actual: Struct, worker_name: str) -> str:
@@ -170,15 +164,6 @@ class Membership:
     def check_token(self, token: str) -> None:
         if not hmac.compare_digest(token.encode(), self._token.encode()):
             raise CoordinationError(WRONG_TOKEN_REASON)
-
-    def is_legacy_join(self, join: Join) -> bool:
-        """Return whether a worker of release 0.1 asks for a rank that this launch still lacks."""
-        return (
-            join.protocol_version == 1
-            and hmac.compare_digest(join.token.encode(), derive_legacy_token(self._token).encode())
-            and join.settings.worker_count == self._settings.worker_count
-            and join.worker in self.list_absent_workers()
-        )
 
     def check_join(self, join: Join) -> None:
         self.check_token(join.token)

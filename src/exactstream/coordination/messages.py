@@ -16,7 +16,7 @@ from exactstream.metrics import Stall
 from exactstream.order.events import Message, PlannerEvent, SequencerEvent
 from exactstream.order.state import BlockRecords, JobSettings, JobState, SourceCursors
 
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 NO_JOB = JobSettings(sources=(), global_batch_size=1, default_split_count=1)
 # Descriptions are sent to every worker, so a complete list would make the traffic quadratic.
 _MAX_RANK_LIST_CHARACTERS = 400

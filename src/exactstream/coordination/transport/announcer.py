@@ -59,7 +59,6 @@ class Announcer:
             store: [] for store in (rendezvous.in_store, rendezvous.in_checkpoints) if store
         }
         self._is_started = False
-        self._has_legacy_address = False
         self._join_ended = threading.Event()
         self._thread = DaemonThreadPool(1, "rendezvous")
         self._group_thread = DaemonThreadPool(1, "process-group")
@@ -153,7 +152,6 @@ class Announcer:
             self._timeouts.live_run_seconds,
         )
         check_seconds, check_time = get_heartbeat_seconds(self._timeouts), time.monotonic()
-        legacy_time = check_time + self._timeouts.launch_error_seconds
         while True:
             self._set_start_blocker(monitor.find_blocking_run())
             seconds = _PROBE_INTERVAL_SECONDS if monitor.has_launches else check_seconds
@@ -162,10 +160,6 @@ class Announcer:
             if self._rendezvous.in_store and time.monotonic() - check_time >= check_seconds:
                 self._check_newest_address(self._rendezvous.in_store)
                 check_time = time.monotonic()
-                if check_time > legacy_time and not self._has_legacy_address:
-                    self._has_legacy_address = True
-                    with suppress(OSError):  # It only lets a worker of release 0.1 fail the launch.
-                        self._rendezvous.in_store.publish_legacy_address(self._addresses[-1])
 
     def _check_newest_address(self, store: StoreRendezvous) -> None:
         """Leave the workers to a newer launch that is starting, and take them from a dead one."""
@@ -188,9 +182,6 @@ class Announcer:
     def _delete_own_entries(self) -> None:
         for store in self._earlier_entries:
             _delete_entries(store, [AddressEntry(store.key, a) for a in self._addresses])
-        if self._has_legacy_address and (in_store := self._rendezvous.in_store):
-            with suppress(OSError):
-                in_store.store.delete_objects([in_store.legacy_name])
 
 
 def _delete_markers(store: StoreRendezvous, entries: list[AddressEntry]) -> None:

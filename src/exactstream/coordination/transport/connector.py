@@ -7,7 +7,6 @@ from collections.abc import Callable
 from contextlib import closing
 from functools import partial
 
-from exactstream.coordination.messages import Liveness
 from exactstream.coordination.transport.address import Address
 from exactstream.coordination.transport.event_loop import SupervisedLoop
 from exactstream.coordination.transport.framing import SocketConnection
@@ -15,7 +14,6 @@ from exactstream.coordination.transport.lookup import AddressLookup, Backoff, Sh
 from exactstream.coordination.transport.rendezvous import Rendezvous
 from exactstream.coordination.worker import WorkerSession
 from exactstream.coordination.worker_channel import NO_ANSWER_PROBLEM
-from exactstream.errors import LaunchError
 from exactstream.storage import Store
 from exactstream.threads import DaemonThreadPool
 
@@ -25,8 +23,6 @@ _ADMISSION_SECONDS = 1.0
 # The store is polled too after this time, since rank 0 may be outside the process group.
 _PROCESS_GROUP_SECONDS = 3.0
 _CHECK_SECONDS = 0.02
-# How 503a2e6 and 4c9f779 reject a later release, without failing their own launch.
-_OLDER_RELEASE_REASON = "protocol version mismatch"
 
 logger = logging.getLogger(__name__)
 
@@ -158,22 +154,11 @@ class Connector:
             self._admission_deadline = self._clock.get_time()
             if error := self._session.find_connection_error():
                 raise error
-            if channel.problem.startswith(_OLDER_RELEASE_REASON):
-                await self._check_older_coordinator(address, channel.problem)
             if channel.admission_count > admission_count:
                 backoff = Backoff(self._worker_count)
                 await asyncio.sleep(_CHECK_SECONDS)
             else:
                 await asyncio.sleep(backoff.take_interval())
-
-    async def _check_older_coordinator(self, address: Address, reason: str) -> None:
-        """One that has started belongs to the launch before an upgrade, and is no error."""
-        from exactstream.coordination.transport.live_runs import probe_coordinator
-
-        with closing(DaemonThreadPool(1, "rendezvous")) as thread:
-            future = thread.submit_task(partial(probe_coordinator, address))
-            if await asyncio.wrap_future(future) is Liveness.STARTING:
-                raise LaunchError(f"{reason}. Install one release of exactstream on all workers")
 
     async def _wait_until_disconnected(self) -> None:
         self.handle_session_change()

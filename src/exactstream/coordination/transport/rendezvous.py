@@ -6,7 +6,6 @@ from typing import NamedTuple
 
 import msgspec
 
-from exactstream.coordination.membership import derive_legacy_token
 from exactstream.coordination.transport.address import Address
 from exactstream.storage import Store
 
@@ -68,16 +67,6 @@ class StoreRendezvous(NamedTuple):
     def publish_address(self, address: Address) -> None:
         name = AddressEntry(self.key, address).format_name()
         self.store.write_object(name, msgspec.json.encode(address))
-
-    @property
-    def legacy_name(self) -> str:
-        """The object that the workers of release 0.1 poll."""
-        return f"{_DIRECTORY}/{self.key.removeprefix(WRITER_KEY_PREFIX)}"
-
-    def publish_legacy_address(self, address: Address) -> None:
-        token = derive_legacy_token(address.token)
-        fields = {"host": address.hosts[0], "port": address.port, "machine_name": None}
-        self.store.write_object(self.legacy_name, msgspec.json.encode(fields | {"token": token}))
 
     def find_address(self) -> Address | None:
         """Return the address with the highest number under `key`. A fault may hide it, so poll."""
