@@ -26,7 +26,7 @@ DAMAGE_FUNCTIONS = {
     "appended": lambda data: data + data,
     "crlf": lambda data: data.replace(b"\n", b"\r\n"),
     "altered": lambda data: data[:-2] + b"7\n",
-    "newer_version": lambda data: data.replace(b"exactstream 4", b"exactstream 5"),
+    "newer_version": lambda data: data.replace(b"exactstream 5", b"exactstream 6"),
     "other_type": lambda data: encode_object({"step": 0}),
 }
 

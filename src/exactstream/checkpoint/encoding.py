@@ -10,9 +10,9 @@ from exactstream.errors import DamagedCheckpointError, StorageError
 from exactstream.storage import Store
 from exactstream.threads import map_requests
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 # Later versions add compression and fields with defaults, so the same types decode all versions.
-_READABLE_VERSIONS = ("1", "2", "3", "4")
+_READABLE_VERSIONS = ("1", "2", "3", "4", "5")
 _MAX_UNCOMPRESSED_BYTES = 1 << 16  # Smaller objects stay readable as text.
 
 T = TypeVar("T")
