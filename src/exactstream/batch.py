@@ -6,7 +6,7 @@ from dataclasses import KW_ONLY, dataclass
 from functools import cached_property
 from typing import Any, NamedTuple
 
-from exactstream.errors import ConfigurationError, TransformError, redact_secrets
+from exactstream.errors import ConfigurationError
 from exactstream.order.steps import Step, StepBoundary
 from exactstream.validation import check_integer
 
@@ -32,10 +32,11 @@ class Microbatch:
 
 @dataclass(frozen=True)
 class MicrobatchCollator:
-    """As a loader's `collate`, pads and collates each microbatch in the background.
+    """As a loader's `collate`, pads and collates each microbatch.
 
     Attributes:
-        collate: Always receives `microbatch_size` rows: the real ones, then the padding.
+        collate: Always receives `microbatch_size` rows: the real ones, then the padding. Like a
+            loader's `collate`, it runs in the background if it is a factory or a `PackedCollator`.
         microbatch_size: The rows of one forward pass, including padding.
         padding_row: Has the form of a transformed row, and must contribute nothing to the loss.
 
@@ -60,19 +61,16 @@ class MicrobatchCollator:
         return self.collate(rows + padding)
 
 
+@dataclass(frozen=True)
+class CollateWrapper:
+    """The base of built-in wrappers such as `pin_results`. They run wherever `collate` would."""
+
+    collate: Callable[[list[Any]], Any]
+
+
 class _CollatedMicrobatches(NamedTuple):
     microbatch_size: int
     values: list[Any]
-
-
-class SharedResult:
-    """A result of `collate` that a later call may overwrite. `error` is set if one has done so."""
-
-    def __init__(self, value: Any) -> None:
-        self.value = value
-        self.backup: Any = None  # If set, it replaces an overwritten `value`.
-        self.is_read = False
-        self.error: TransformError | None = None
 
 
 class Batch:
@@ -100,10 +98,7 @@ class Batch:
         self.max_rank_row_count = step.max_rank_item_count
         self.is_last_in_epoch = step.is_last_in_epoch
         self.dropped_row_ids = step.dropped_row_ids
-        if type(collated) is SharedResult:
-            self._shared_result = collated
-        else:
-            self.collated = collated
+        self.collated = collated
         self._step = step
         self._boundary = step.boundary
         self._boundary_reference = boundary_reference  # Keeps `_boundary` available for a save.
@@ -111,15 +106,6 @@ class Batch:
 
     def __repr__(self) -> str:
         return f"Batch(step={self.step}, epoch={self.epoch}, row_count={len(self.rows)})"
-
-    @cached_property
-    def collated(self) -> Any:
-        """The result of `collate`. Raises `TransformError` if a later call has overwritten it."""
-        result = self._shared_result
-        if result.error:
-            raise result.error
-        result.is_read = True
-        return result.value
 
     @cached_property
     def row_ids(self) -> list[int]:
@@ -170,24 +156,16 @@ def find_boundary(batch: object, owner: object) -> StepBoundary | None:
     return batch._boundary if isinstance(batch, Batch) and batch._owner is owner else None
 
 
-def collate_step(collate: object, step: Step, call_collate: Callable[[list[Any]], Any]) -> Any:
-    """Return `Batch.collated`, or raise `TransformError`. `call_collate` wraps `collate`."""
-    try:
-        return _collate_rows(collate, step, call_collate)
-    except Exception as error:
-        raise TransformError(
-            f"collate raised {redact_secrets(repr(error))} at step {step.step}, "
-            f"with row IDs {step.row_ids[:64]}"
-        ) from error
-
-
-def _collate_rows(collate: object, step: Step, call_collate: Callable[[list[Any]], Any]) -> Any:
-    if isinstance(collate, MicrobatchCollator):
-        slices = _list_slices(step.max_rank_item_count, collate.microbatch_size)
-        values = [call_collate(step.items[row_slice]) for row_slice in slices]
-        return _CollatedMicrobatches(collate.microbatch_size, values)
+def collate_rows(
+    collate: Callable[[list[Any]], Any], step: Step, microbatch_size: int | None
+) -> Any:
+    """Return the `Batch.collated` of `step`."""
+    if microbatch_size:
+        slices = _list_slices(step.max_rank_item_count, microbatch_size)
+        values = [collate(step.items[row_slice]) for row_slice in slices]
+        return _CollatedMicrobatches(microbatch_size, values)
     # Sorting the list itself would misalign `Batch.rows` and `Batch.row_ids`.
-    return call_collate(step.items.copy()) if step.items else None
+    return collate(step.items.copy()) if step.items else None
 
 
 def _list_slices(row_count: int, size: int) -> list[slice]:

@@ -50,7 +50,8 @@ class Loader:
         transform_version: Stored in checkpoints. A resume with another value is refused.
         accepted_transform_versions: The other versions from which this loader resumes. The rest
             of a partly delivered row whose tokens have changed is dropped and listed.
-        collate: Maps the rows of a batch to `batch.collated`, in the background.
+        collate: Maps the rows of a batch to `batch.collated`. A `TransformFactory` or a
+            `PackedCollator` runs in the background, and any other callable inside `next()`.
         checkpoint_location: Where checkpoints are saved. The loader resumes from the latest.
         rank, world_size: The data-parallel position. The default comes from the launcher.
         replica_index, replica_count: Workers with the same rank get identical batches.

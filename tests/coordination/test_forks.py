@@ -76,31 +76,9 @@ def test_constructor_does_not_wait_for_the_fork_of_another_thread(start_worker):
     assert start_worker(program).wait() == 0
 
 
-def test_fork_has_no_first_collate_call_to_wait_for(start_worker):
-    program = """
-        import threading
-        from exactstream.pipeline.collation import _list_open_queues
-
-        def collate_rows(rows):
-            is_in_call.set()
-            has_forked.wait()
-            return len(rows)
-
-        is_in_call, has_forked = threading.Event(), threading.Event()
-        with Loader(**arguments, collate=collate_rows):
-            is_in_call.wait()
-            if not (process_id := os.fork()):  # A new loader would wait 60 s for such a lock.
-                os._exit(any(queue.collator.lock.locked() for queue in _list_open_queues()))
-            has_forked.set()
-        assert os.waitpid(process_id, 0)[1] == 0
-    """
-    assert start_worker(program).wait() == 0
-
-
 def test_fork_gets_no_other_rows_in_an_inherited_batch(start_worker):
     program = """
         import numpy as np
-        from exactstream.errors import TransformError
 
         def collate_rows(rows):
             buffer[:] = rows[0]["id"]
@@ -113,10 +91,7 @@ def test_fork_gets_no_other_rows_in_an_inherited_batch(start_worker):
             if not (process_id := os.fork()):
                 with Loader(**arguments) as other:
                     next(other).collated
-                try:
-                    os._exit(int(batch.collated[0] != batch.rows[0]["id"]))
-                except TransformError:
-                    os._exit(0)
+                os._exit(int(batch.collated[0] != batch.rows[0]["id"]))
             assert os.waitpid(process_id, 0)[1] == 0
     """
     assert start_worker(program).wait() == 0

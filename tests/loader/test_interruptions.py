@@ -9,7 +9,7 @@ from itertools import count
 
 import pytest
 
-from exactstream import Loader, iterate_bad_rows, roll_back_to_checkpoint
+from exactstream import Loader, TransformFactory, iterate_bad_rows, roll_back_to_checkpoint
 from exactstream.errors import ConfigurationError
 from tests.support.loader_jobs import create_corpus
 
@@ -113,12 +113,42 @@ def test_signal_during_the_wait_for_a_step_is_harmless(small_index, tmp_path):
 
     previous_handler = signal.signal(signal.SIGURG, interrupt_wait)
     try:
-        with open_loader(small_index, tmp_path / "job", collate=collate) as loader:
+        with open_loader(
+            small_index, tmp_path / "job", collate=TransformFactory(lambda: collate)
+        ) as loader:
             with pytest.raises(PreemptionError):
                 next(loader)
             assert [batch.row_ids for batch in loader] == expected
     finally:
         signal.signal(signal.SIGURG, previous_handler)
+
+
+@pytest.mark.parametrize("handler", [raise_preemption, lambda number, frame: raise_preemption()])
+@pytest.mark.parametrize("stage", ["call", "copy"])
+def test_signal_during_collate_loses_no_step(small_index, tmp_path, stage, handler):
+    expected, call_indices = finish_job(small_index, tmp_path / "reference"), count()
+
+    class Result:
+        def __reduce__(self):
+            signal.raise_signal(signal.SIGURG)
+
+    def collate(rows):
+        if next(call_indices) == 2:
+            return Result() if stage == "copy" else signal.raise_signal(signal.SIGURG)
+        return None
+
+    previous_handler = signal.signal(signal.SIGURG, handler)
+    try:
+        with open_loader(small_index, tmp_path / "job", collate=collate) as loader:
+            batches = [next(loader), next(loader)]
+            with pytest.raises(PreemptionError):
+                next(loader)
+            with pytest.raises(ConfigurationError, match="delivering step 2"):
+                next(loader)
+            loader.save_checkpoint(after_batch=batches[-1]).result()
+    finally:
+        signal.signal(signal.SIGURG, previous_handler)
+    assert [b.row_ids for b in batches] + finish_job(small_index, tmp_path / "job") == expected
 
 
 def test_exception_anywhere_in_save_checkpoint_loses_no_bad_row(small_index, tmp_path):

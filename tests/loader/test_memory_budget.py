@@ -18,6 +18,7 @@ from exactstream import (
     LoaderOptions,
     PrefetchOptions,
     Source,
+    TransformFactory,
     TransformOptions,
     build_index,
 )
@@ -151,14 +152,16 @@ def test_close_releases_the_prefetched_rows_without_a_garbage_collection(argumen
 def test_a_step_that_is_finished_after_close_is_released(arguments):
     references, closed_event = [], threading.Event()
 
-    def collate_rows(rows):
-        references.append(weakref.ref(result := Result(rows)))
-        if len(references) == 2:
-            closed_event.wait()
-        return result
+    class CopiedResult:
+        def __deepcopy__(self, memo):
+            references.append(weakref.ref(result := CopiedResult()))
+            if len(references) == 2:
+                closed_event.wait()
+            return result
 
+    collate = TransformFactory(lambda: lambda rows: CopiedResult())
     options = LoaderOptions(transform=TransformOptions(process_count=0))
-    with Loader(**arguments, collate=collate_rows, options=options) as loader:
+    with Loader(**arguments, collate=collate, options=options) as loader:
         next(loader)
         wait_until(lambda: len(references) == 2)
     closed_event.set()

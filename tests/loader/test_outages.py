@@ -16,6 +16,7 @@ from exactstream import (
     LoaderOptions,
     Source,
     StorageOptions,
+    TransformFactory,
     build_index,
     compile_excluded_row_ids,
 )
@@ -87,12 +88,15 @@ def create_reread_arguments(unpicklable_ids, is_reread_allowed):
 
     def collate_rows(rows):
         assert next(steps) != 5 or is_reread_allowed.wait(60)
-        return rows
 
     def transform_row(row):
         return UnpicklableId(row["id"]) if row["id"] in unpicklable_ids else row["id"]
 
-    return {"transform": transform_row, "collate": collate_rows, "prefetch_rows": 2000}
+    return {
+        "transform": transform_row,
+        "collate": TransformFactory(lambda: collate_rows),
+        "prefetch_rows": 2000,
+    }
 
 
 def take_two_steps(loader):

@@ -1,7 +1,6 @@
 """A regular consumer wakes no thread, and an irregular one is still refilled."""
 
 import math
-import threading
 import time
 import weakref
 from itertools import islice
@@ -9,7 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from exactstream import Loader
+from exactstream import Loader, TransformFactory
 from exactstream.pipeline import refill_timer
 from tests.support.loader_jobs import wait_until
 
@@ -43,7 +42,7 @@ def test_irregular_consumer_gets_all_rows_and_its_batches_are_freed(
 ):
     row_ids = []
     arguments |= {"transform": transform, "prefetch_rows": prefetch_rows, "epoch_count": 8}
-    with Loader(**arguments, collate=lambda _: threading.Event()) as loader:
+    with Loader(**arguments, collate=TransformFactory(lambda: lambda _: set())) as loader:
         batches = iter(loader)
         for step_count, step_seconds in [(30, 0.005), (2, 0.3), (60, 0), (100, 0.003)]:
             for batch in islice(batches, step_count):

@@ -1,13 +1,12 @@
 """A training and a validation loader may have one function that reuses a buffer."""
 
-import queue
 import threading
 import time
 
 import pytest
 
 from exactstream import Loader, LoaderOptions, TransformOptions
-from tests.support.loader_jobs import create_corpus, wait_until
+from tests.support.loader_jobs import create_corpus
 
 
 class IdCopier:
@@ -74,29 +73,3 @@ def test_validation_loader_of_one_worker_waits_for_any_rank(arguments, tmp_path)
     ):
         for batches in zip(first_rank, second_rank, validation_loader, strict=False):
             assert all(batch.rows == batch.row_ids for batch in batches)
-
-
-def test_call_that_waits_for_a_buffer_delays_only_the_first_validation(
-    arguments, monkeypatch, caplog
-):
-    monkeypatch.setattr("exactstream.pipeline.collation._LOCK_TIMEOUT_SECONDS", 0.1, raising=False)
-    pool, training_calls = queue.SimpleQueue(), []
-
-    def collate(rows):
-        if len(rows) == 2:
-            training_calls.append(rows)
-            if training_calls[1:]:
-                pool.put(pool.get())
-        return len(rows)
-
-    with Loader(**arguments, collate=collate) as loader:
-        try:
-            next(loader)
-            wait_until(lambda: training_calls[1:])
-            for _ in range(2):
-                with Loader(**arguments | {"global_batch_size": 4}, collate=collate) as other:
-                    assert sum(batch.collated for batch in other) == 400
-        finally:
-            pool.put(None)
-        assert sum(batch.collated for batch in loader) == 398
-    assert caplog.text.count("Their calls now overlap") == 1

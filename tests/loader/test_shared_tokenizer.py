@@ -9,7 +9,6 @@ from exactstream import Loader
 from tests.support.packages import require_packages
 
 shared_tokenizer = lazy_text = None
-call_count = offset = 0
 
 
 def tokenize_row(tokenizer, lock, row):
@@ -74,11 +73,8 @@ class CountingLock:
     ],
     ids=["closure", "global", "default", "partial", "attribute", "method"],
 )
-@pytest.mark.parametrize("stage", ["transform", "collate"])
 @require_packages("transformers")
-def test_a_thread_of_the_loader_gets_its_own_tokenizer(
-    arguments, monkeypatch, create_transform, stage
-):
+def test_a_thread_of_the_loader_gets_its_own_tokenizer(arguments, monkeypatch, create_transform):
     import tokenizers
     from transformers import PreTrainedTokenizerFast
 
@@ -88,10 +84,10 @@ def test_a_thread_of_the_loader_gets_its_own_tokenizer(
     monkeypatch.setitem(globals(), "shared_tokenizer", tokenizer)
     rows, lock = [], CountingLock()
     function = create_transform(tokenizer, lock)
-    arguments[stage] = function if stage == "transform" else lambda rows: list(map(function, rows))
+    arguments["transform"] = function
     with Loader(**arguments) as loader:
         for batch in loader:
-            rows += batch.collated or batch.rows
+            rows += batch.rows
             assert len(tokenizer(["text " * 99] * 4, padding=True)["input_ids"][0]) == 99
     assert [token_ids for token_ids, _ in rows] == [[1] * 8] * 588
     assert id(tokenizer) not in {tokenizer_id for _, tokenizer_id in rows}
@@ -99,11 +95,8 @@ def test_a_thread_of_the_loader_gets_its_own_tokenizer(
 
 
 @pytest.mark.parametrize("state", ["global", "attribute"])
-@pytest.mark.parametrize("stage", ["transform", "collate"])
 @require_packages("transformers")
-def test_helper_sees_the_assignment_of_a_function_with_a_tokenizer(
-    arguments, monkeypatch, state, stage
-):
+def test_helper_sees_the_assignment_of_a_function_with_a_tokenizer(arguments, monkeypatch, state):
     import tokenizers
     from transformers import PreTrainedTokenizerFast
 
@@ -112,77 +105,6 @@ def test_helper_sees_the_assignment_of_a_function_with_a_tokenizer(
     monkeypatch.setitem(globals(), "shared_tokenizer", tokenizer)
     monkeypatch.setitem(globals(), "lazy_text", None)
     function = assign_global if state == "global" else LazyEncoder(tokenizer)
-    arguments[stage] = function if stage == "transform" else lambda rows: list(map(function, rows))
+    arguments["transform"] = function
     with Loader(**arguments) as loader:
-        assert [row for batch in loader for row in batch.collated or batch.rows] == [[1]] * 588
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the tokenizer's owner is copied")
-@require_packages("transformers")
-def test_owner_of_a_tokenizer_is_the_same_object_behind_a_class(arguments):
-    import tokenizers
-    from transformers import PreTrainedTokenizerFast
-
-    backend = tokenizers.Tokenizer(tokenizers.models.WordLevel({"pad": 0}, "pad"))
-    state = {"tokenizer": PreTrainedTokenizerFast(tokenizer_object=backend)}
-    registry = type("Registry", (), {"state": state})
-
-    def collate(rows):
-        state["is_initialized"] = True
-        return "is_initialized" in registry.state
-
-    with Loader(**arguments, collate=collate) as loader:
-        assert next(loader).collated
-
-
-def count_call(_):
-    global call_count
-    call_count += 1
-    return shared_tokenizer.padding_side
-
-
-def share_global(row):
-    assign_global(row)
-    return shared_tokenizer.padding_side
-
-
-NOT_COPIED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy splits globals")
-
-
-@pytest.mark.parametrize("collate", [count_call, pytest.param(share_global, marks=NOT_COPIED)])
-@require_packages("transformers")
-def test_collate_that_assigns_a_global_keeps_its_padding_side(arguments, monkeypatch, collate):
-    import tokenizers
-    from transformers import PreTrainedTokenizerFast
-
-    backend = tokenizers.Tokenizer(tokenizers.models.WordLevel({"pad": 0}, "pad"))
-    tokenizer = PreTrainedTokenizerFast(tokenizer_object=backend)
-    monkeypatch.setitem(globals(), "shared_tokenizer", tokenizer)
-    with Loader(**arguments, collate=collate, prefetch_rows=0) as loader:
-        tokenizer.padding_side = "left"
-        assert {batch.collated for batch in loader} == {"right"}
-
-
-def reset_offset():
-    global offset
-    offset = 0
-
-
-def advance_offset_after_reset(_):
-    global offset
-    reset_offset()
-    offset += 1
-    return offset, shared_tokenizer.padding_side
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy has its own global")
-@require_packages("transformers")
-def test_collate_sees_the_reset_of_a_global_that_it_assigns(arguments, monkeypatch):
-    import tokenizers
-    from transformers import PreTrainedTokenizerFast
-
-    backend = tokenizers.Tokenizer(tokenizers.models.WordLevel({"pad": 0}, "pad"))
-    tokenizer = PreTrainedTokenizerFast(tokenizer_object=backend)
-    monkeypatch.setitem(globals(), "shared_tokenizer", tokenizer)
-    with Loader(**arguments, collate=advance_offset_after_reset) as loader:
-        assert {batch.collated for batch in loader} == {(1, "right")}
+        assert [row for batch in loader for row in batch.rows] == [[1]] * 588

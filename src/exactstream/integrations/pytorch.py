@@ -4,14 +4,14 @@ import copy
 import ctypes
 from collections.abc import Callable, Iterator, MutableMapping
 from contextlib import contextmanager
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from functools import cache
 from typing import Any, TypedDict
 
 import torch
 from torch.distributed.device_mesh import DeviceMesh
 
-from exactstream.batch import MicrobatchCollator
+from exactstream.batch import CollateWrapper, MicrobatchCollator
 from exactstream.errors import ConfigurationError
 
 _RELAXED_CAPTURE_MODE = 2  # CU_STREAM_CAPTURE_MODE_RELAXED
@@ -64,22 +64,25 @@ def pin_results(collate: Callable[[list[Any]], Any]) -> Callable[[list[Any]], An
     """Return a `collate` function that also copies the result's tensors to pinned memory.
 
     Call this after selecting the process's device. Without an accelerator it returns `collate`.
-    The training thread may capture CUDA graphs while the loader's thread pins memory.
+    The result runs in the background if `collate` would, and the training thread may capture CUDA
+    graphs meanwhile.
     """
     if isinstance(collate, MicrobatchCollator):
         return replace(collate, collate=pin_results(collate.collate))
     if not torch.accelerator.is_available():
         return collate
-    device_index = torch.accelerator.current_device_index()
+    return _PinningCollator(collate, torch.accelerator.current_device_index())
 
-    def collate_and_pin(rows: list[Any]) -> Any:
+
+@dataclass(frozen=True)
+class _PinningCollator(CollateWrapper):
+    device_index: int
+
+    def __call__(self, rows: list[Any]) -> Any:
         # The current device is thread-local, and pinning would create a context on device 0.
-        torch.accelerator.set_device_index(device_index)
-        collated = collate(rows)
+        torch.accelerator.set_device_index(self.device_index)
         with _relax_capture_mode():
-            return _pin_tensors(collated)
-
-    return collate_and_pin
+            return _pin_tensors(self.collate(rows))
 
 
 @contextmanager

@@ -135,7 +135,6 @@ class PipelineClient(StepQueue):
         disable_wakeup_preemption()
         has_more_steps = True
         while not self._is_closed:
-            self.collate_pending_steps()
             taken_count = self._start_refill()
             depth = _MIN_DEPTH + _DEPTH_SECONDS / max(self._timer.step_seconds, _MIN_STEP_SECONDS)
             try:

@@ -63,9 +63,6 @@ class PipelineOutput(Protocol):
 
     def set_status(self, status: PipelineStatus) -> None: ...
 
-    def collate_pending_steps(self) -> None:
-        """Called after each `Pipeline.wake_thread`, also after `end_steps`."""
-
     def check_consumer(self) -> float:
         """Update `Pipeline.consumed_step_count` if it is due. Return the time of the next call."""
 
@@ -177,7 +174,6 @@ class Pipeline:
         if self._unanswered_event:
             self._inbox.put(self._unanswered_event)
         while not self._is_closed:  # Checkpoints of the queued steps can still need probes.
-            self._output.collate_pending_steps()
             self._probes.answer_requests(includes_samples=True)
             if isinstance(event := self._inbox.get(), ProbeRequest):
                 self._probes.add_request(event)
@@ -200,7 +196,6 @@ class Pipeline:
                 self._handle_events(wait_seconds)
                 if self._is_closed:
                     return
-                self._output.collate_pending_steps()
                 check_time = self._output.check_consumer()
                 wait_seconds = min(self._advance_scheduler(), max(0, check_time - time.monotonic()))
                 # Samples must not delay the first step.

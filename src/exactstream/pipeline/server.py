@@ -219,9 +219,6 @@ class _PipelineServer:
             )
             self._writer.write_counters(self._status)
 
-    def collate_pending_steps(self) -> None:
-        """Do nothing: `collate` runs in the trainer."""
-
     def check_consumer(self) -> float:
         return math.inf  # The trainers send `release_steps`.
 

@@ -6,7 +6,6 @@ import weakref
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Sequence
-from functools import partial
 from queue import Empty, SimpleQueue
 from typing import Any, NamedTuple
 
@@ -14,7 +13,7 @@ from exactstream.errors import StorageError
 from exactstream.order.events import PlannerEvent, ProbeRequest
 from exactstream.order.state import BlockRecords, JobState
 from exactstream.order.steps import Step, StepBoundary, compute_release_round
-from exactstream.pipeline.collation import CollationQueue, Collator, PendingResult
+from exactstream.pipeline.collation import Collator
 from exactstream.pipeline.refill_timer import RefillTimer
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.storage.posix import PosixStore
@@ -76,11 +75,6 @@ class PipelineStatus(NamedTuple):
     hedge_count: int = 0
 
 
-def _put_wakeup(wakeups: SimpleQueue[None]) -> None:
-    if wakeups.empty():
-        wakeups.put(None)
-
-
 class StepQueue(ABC):
     """Holds finished steps for `next()`, and tells their pipeline when to build more.
 
@@ -100,8 +94,7 @@ class StepQueue(ABC):
         self._split_count, self._omitted_steps = state.split_count, state.omitted_steps
         self._entries: deque[PrefetchedStep | BaseException | None] = deque()
         self._consumer_wakeups: SimpleQueue[None] = SimpleQueue()
-        self._wake_consumer = partial(_put_wakeup, self._consumer_wakeups)
-        self._collation = CollationQueue(collator, self._wake_consumer) if collator else None
+        self.collator = collator
         self._get_open_entries = weakref.ref(self._entries)  # Steps can arrive after `close`.
         self._added_step_count = self._event_count = 0
         self._taken = (0, 0.0, StepTotals())  # The step count, and the last's time and totals.
@@ -133,17 +126,12 @@ class StepQueue(ABC):
 
     def add_step(self, entry: PrefetchedStep) -> None:
         _ = entry.step.items  # Otherwise `next()` creates the packed sequences.
-        if self._collation and entry.step.global_item_count:
-            entry = entry._replace(collated=self._collation.add_step(entry.step))
+        if self.collator and self.collator.runs_in_background:
+            entry = entry._replace(collated=self.collator.collate_step(entry.step))
         self._added_step_count += 1
         if (entries := self._get_open_entries()) is not None:
             entries.append(entry)
             self._wake_consumer()
-
-    def collate_pending_steps(self) -> None:
-        """The thread that adds the steps calls this after each `wake_refill_thread`."""
-        if self._collation:
-            self._collation.collate_pending_steps()
 
     def end_steps(self, error: BaseException | None) -> None:
         if isinstance(error, StopIteration | Empty):  # They would pass for the end or a timeout.
@@ -186,30 +174,6 @@ class StepQueue(ABC):
             self._timer.wake_step_count = math.inf
             self.wake_refill_thread()
 
-    def wait_for_collation(self, entry: PrefetchedStep, timeout_seconds: float) -> PrefetchedStep:
-        """Return the step to deliver next with its result. Raise `queue.Empty` on a timeout."""
-        if not self._collation:
-            return entry
-        self._collation.collator.delivered_step = entry.step.step
-        if error := self._collation.collator.error:
-            raise error
-        if type(pending := entry.collated) is not PendingResult:
-            return entry
-        if not pending.is_done:
-            self._collation.request_step(entry.step.step)
-            self.wake_refill_thread()
-        try:
-            while not pending.is_done:
-                self._consumer_wakeups.get(timeout=timeout_seconds)
-        except Empty:
-            self._collation.collator.end_blocked_trial()
-            self._check_read_timeouts(timeout_seconds)
-            raise
-        self._wait_start_time = math.inf
-        if pending.error:
-            raise pending.error
-        return entry._replace(collated=pending.value)
-
     def get_required_round(self) -> int:
         """Return the rounds that other ranks need confirmed to take the same steps."""
         stop_round = compute_release_round(
@@ -224,8 +188,6 @@ class StepQueue(ABC):
     def close(self) -> None:
         """Stop the pipeline and free the queued steps."""
         self._entries = deque()
-        if self._collation:
-            self._collation.close()
 
     @abstractmethod
     def get_status(self) -> PipelineStatus: ...
@@ -243,6 +205,10 @@ class StepQueue(ABC):
 
     @abstractmethod
     def wake_refill_thread(self) -> None: ...
+
+    def _wake_consumer(self) -> None:
+        if self._consumer_wakeups.empty():
+            self._consumer_wakeups.put(None)
 
     def _check_read_timeouts(self, poll_seconds: float) -> None:
         """Record a poll that found no step, and raise if a read has delayed it for too long."""

@@ -8,9 +8,10 @@ from contextlib import suppress
 from queue import Empty
 
 from exactstream.coordination.messages import Heartbeat
-from exactstream.errors import ConfigurationError
+from exactstream.errors import ConfigurationError, TransformError
 from exactstream.metrics import Stall
 from exactstream.order.steps import StepBoundary
+from exactstream.pipeline.collation import FailedCollation
 from exactstream.pipeline.step_queue import PrefetchedStep, StepQueue
 from exactstream.runtime.lifecycle import RunLifecycle, RunState
 from exactstream.runtime.original_check import OriginalCheck
@@ -53,7 +54,7 @@ class StepDelivery:
         self._saver = saver
         self._saves_checkpoints = saves_checkpoints
         self._replayed_steps: deque[PrefetchedStep] | None = None  # They precede `step_queue`.
-        self._uncollated_entry: PrefetchedStep | None = None  # Survives an exception in its wait.
+        self._collate_error: TransformError | None = None
         self._create_time = time.monotonic()
         # The finished waits' duration and the current one's start. Other threads read both at once.
         self._waits: tuple[float, float | None] = (0.0, None)
@@ -105,7 +106,11 @@ class StepDelivery:
 
     def take_step(self) -> PrefetchedStep | None:
         """Return the next step to deliver, or None after the last."""
-        if self.boundary_before_step and not self._uncollated_entry:
+        if self._collate_error:
+            self.check_usable()
+            raise self._collate_error
+        # `collate` may have modified the rows of an interrupted step, so it is not called again.
+        if self.boundary_before_step:
             raise ConfigurationError(
                 f"an exception interrupted next() while it was delivering step {self.next_step}. "
                 "Call save_checkpoint, and resume with a new Loader, which delivers that step. "
@@ -114,17 +119,14 @@ class StepDelivery:
         stall_seconds, start_time = self._waits = self._waits[0], time.monotonic()
         entry = self.training_start_time = None
         try:
-            if self._uncollated_entry:
-                self.check_usable()
-                entry = self._uncollated_entry
-            elif self._lifecycle.is_running and self.skip_filter.is_unused:
+            if self._lifecycle.is_running and self.skip_filter.is_unused:
                 while (entry := self._take_prefetched_step()) and not entry.step.global_item_count:
                     pass
             else:
                 self.check_usable()
                 entry = self.skip_filter.take_step(self._take_prefetched_step, self.boundary)
             if entry:
-                entry = self._wait_for_collation(entry)
+                entry = self._finish_collation(entry)
                 self.row_count += entry.item_count
             else:
                 self.boundary_before_step = None
@@ -190,16 +192,14 @@ class StepDelivery:
                 self._consume_step(entry)
             return entry
 
-    def _wait_for_collation(self, entry: PrefetchedStep) -> PrefetchedStep:
-        self._uncollated_entry = entry
-        while True:
-            try:
-                entry = self.step_queue.wait_for_collation(entry, _POLL_SECONDS)
-            except Empty:
-                self.check_usable()
-            else:
-                self._uncollated_entry = None
-                return entry
+    def _finish_collation(self, entry: PrefetchedStep) -> PrefetchedStep:
+        """Run a `collate` that belongs inside `next()`, and raise the error of any `collate`."""
+        if (collator := self.step_queue.collator) and not collator.runs_in_background:
+            entry = entry._replace(collated=collator.collate_step(entry.step))
+        if type(entry.collated) is FailedCollation:
+            self._collate_error = entry.collated.error
+            raise self._collate_error
+        return entry
 
     def _consume_step(self, entry: PrefetchedStep) -> None:
         """Record the bad and dropped rows of a step, whether it is delivered or skipped."""
