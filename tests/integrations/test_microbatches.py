@@ -2,7 +2,7 @@ import threading
 
 import pytest
 
-from exactstream import MicrobatchCollator
+from exactstream import MicrobatchCollator, TransformFactory
 from exactstream.errors import ConfigurationError
 from tests.integrations.jobs import run_ranks
 
@@ -30,7 +30,9 @@ def test_ranks_have_equal_microbatch_counts(small_corpus, tmp_path, world_size, 
 
 def test_collator_pads_every_microbatch_in_the_background(small_corpus, tmp_path):
     collator = MicrobatchCollator(
-        lambda rows: (rows, threading.current_thread().name), microbatch_size=5, padding_row=-1
+        TransformFactory(lambda: lambda rows: (rows, threading.current_thread().name)),
+        microbatch_size=5,
+        padding_row=-1,
     )
     steps = read_all_ranks(small_corpus, tmp_path, 3, collate=collator)
     microbatches = [m for batches in steps for b in batches for m in b.iterate_microbatches()]

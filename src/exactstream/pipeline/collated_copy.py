@@ -8,6 +8,7 @@ import copy
 import io
 import pickle
 import sys
+from collections.abc import Sequence
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any
 
@@ -34,13 +35,26 @@ def copy_collated(value: Any) -> Any:
 def _copy_array(value: Any) -> Any:
     """Return a copy of the data of a tensor or a plain array, or None for any other value."""
     if type(value) is np.ndarray and not value.dtype.hasobject:
+        if index := _select_stored_part(value.shape, value.strides):
+            return np.broadcast_to(value[index].copy(order="K"), value.shape)
         return value.copy(order="K")
     torch: Any = sys.modules.get("torch")
     if not issubclass(type(value), getattr(torch, "Tensor", ())):
         return None
-    if value.layout is torch.strided and not value.is_nested and value.is_pinned():
-        return torch.empty_like(value, pin_memory=True).copy_(value)
-    return value.clone()
+    if value.layout is not torch.strided or value.is_nested:
+        return value.clone()
+    index = _select_stored_part(value.shape, value.stride())
+    part = value[index] if index else value
+    part = torch.empty_like(part, pin_memory=True).copy_(part) if part.is_pinned() else part.clone()
+    return part.expand(value.shape) if index else part
+
+
+def _select_stored_part(shape: Sequence[int], strides: Sequence[int]) -> tuple[slice, ...]:
+    """Return an index that undoes the broadcasting of an array such as a mask, if it has any."""
+    if 0 not in strides or 0 in shape:
+        return ()
+    is_broadcast = [size > 1 and not stride for size, stride in zip(shape, strides, strict=True)]
+    return tuple(slice(1 if flag else None) for flag in is_broadcast) if any(is_broadcast) else ()
 
 
 def _get_object(index: int) -> Any:
