@@ -13,13 +13,14 @@ import signal
 import sys
 import time
 from contextlib import ExitStack
-from itertools import chain
+from itertools import chain, cycle, islice
 from pathlib import Path
 
 from benchmarks.harness.processes import REPOSITORY_DIRECTORY
 from benchmarks.harness.transforms import prepare_environment
 from benchmarks.reference_job.corpus import FORMAT_NAMES, DocumentPool, upload_shards
-from benchmarks.reference_job.job import Job
+from benchmarks.reference_job.goodput import print_goodput
+from benchmarks.reference_job.job import SEQUENCE_LENGTH, SETUPS, STEP_SECONDS, Job
 from benchmarks.reference_job.launcher import run_launch
 from benchmarks.reference_job.logs import read_logs, upload_logs
 from benchmarks.reference_job.machine import Machine
@@ -35,7 +36,9 @@ from benchmarks.reference_job.store import (
     open_prefix,
 )
 from benchmarks.reference_job.store_benchmark import measure_store
-from benchmarks.reference_job.verification import verify_job
+from benchmarks.reference_job.time_table import print_time_table
+from benchmarks.reference_job.transforms import TOKENIZER_FACTORIES
+from benchmarks.reference_job.verification import check_exit_codes, verify_job
 from exactstream.testing.barrier import Barrier
 from tests.support.minio import find_free_port, run_minio_server
 
@@ -47,6 +50,7 @@ _BARRIER_TIMEOUT_SECONDS = 900
 def parse_arguments() -> argparse.Namespace:
     lines = ["events:", *(f"  {name}: {text}" for name, text in EVENTS.items()), "schedules:"]
     lines += [f"  {name}: {' '.join(launches)}" for name, launches in SCHEDULES.items()]
+    lines += ["setups:", *(f"  {name}: {setup.description}" for name, setup in SETUPS.items())]
     parser = argparse.ArgumentParser(
         description=__doc__,
         epilog="\n".join(lines),
@@ -59,6 +63,26 @@ def parse_arguments() -> argparse.Namespace:
     add("--gigabytes", type=float, default=45, help="the text of the main source (default: 45)")
     add("--store", choices=STORE_LIMITS, help="default: slow, or unlimited with --servers")
     add("--global-batch-size", type=int, default=2048)
+    add("--sequence-length", type=int, default=SEQUENCE_LENGTH)
+    add(
+        "--tokenizer",
+        choices=TOKENIZER_FACTORIES,
+        default="gpt2",
+        help="lookup returns the same tokens cheaply, for hundreds of workers on one machine",
+    )
+    add(
+        "--step-model",
+        choices=["fixed", "batch"],
+        default="fixed",
+        help=f"a step takes {STEP_SECONDS} s, for lost time, or follows each batch, for goodput",
+    )
+    add(
+        "--setups",
+        nargs="+",
+        choices=SETUPS,
+        default=["default"],
+        help="each runs its own job, with the only checkout or with that at the same index",
+    )
     add("--epoch-count", type=int, help="of the main source (default: the job never ends)")
     add(
         "--launches",
@@ -68,7 +92,7 @@ def parse_arguments() -> argparse.Namespace:
         metavar="WORKERS:SECONDS[:EVENT...]",
         help="each launch ends with SIGKILL; a schedule's name also works (default: quick)",
     )
-    add("--details", action="store_true", help="print requests by kind, and traffic over time")
+    add("--details", action="store_true", help="print the phases, CPU shares, requests and traffic")
     add = parser.add_argument_group("versions and indexes").add_argument
     add(
         "--checkouts",
@@ -85,7 +109,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--servers", nargs="+", metavar="HOST:PORT", help="MinIO, with the tests' credentials")
     add("--hosts", nargs="+", default=["127.0.0.1"], help="the workers' machines")
     add("--host-index", type=int, default=0, help="this machine's index in --hosts")
-    add("--port", type=int, help="the first of 100 ports on the first host")
+    add("--port", type=int, help="the first of 3 ports on the first host")
     add(
         "--stages",
         nargs="*",
@@ -99,6 +123,12 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.format == "bin" and arguments.variant != "packed":
         parser.error("--format bin requires --variant packed")
+    if any(SETUPS[name].unit for name in arguments.setups) and arguments.variant != "packed":
+        parser.error("fragments require --variant packed")
+    if any(SETUPS[n].microbatch_size for n in arguments.setups) and arguments.step_model == "fixed":
+        parser.error("microbatches require --step-model batch")
+    if len({len(arguments.setups), len(arguments.checkouts)} - {1}) > 1:
+        parser.error("several --setups and several --checkouts must be equally many")
     if len(arguments.hosts) > 1 and not (arguments.servers and arguments.port and arguments.name):
         parser.error("several --hosts require --servers, --port and --name")
     for checkout in filter(None, [*arguments.checkouts, arguments.index_checkout]):
@@ -118,17 +148,21 @@ def create_machine(arguments: argparse.Namespace, stack: ExitStack) -> Machine:
     return Machine(directory, hosts, index, port, barrier, connect_to_store(servers), limits)
 
 
-def create_job(arguments: argparse.Namespace, checkout: Path) -> Job:
+def create_job(arguments: argparse.Namespace, checkout: Path, setup_name: str) -> Job:
     index_checkout = (arguments.index_checkout or checkout).resolve()
     index_labels = [index_checkout.name, arguments.in_place and "in-place", arguments.block_bytes]
     return Job(
-        f"{arguments.name or time.time_ns() // 10**6}-{checkout.name}",
+        f"{arguments.name or time.time_ns() // 10**6}-{checkout.name}-{setup_name}",
         arguments.variant,
         arguments.gigabytes,
         arguments.format,
         "-".join(map(str, filter(None, index_labels))),
         arguments.global_batch_size,
         arguments.epoch_count,
+        setup_name,
+        arguments.step_model,
+        arguments.sequence_length,
+        arguments.tokenizer,
     )
 
 
@@ -169,6 +203,13 @@ def report_job(
     for log in logs if has_details else ():
         print_details(log)
     print_report(logs, count_lanes(logs[-1].job), machine.store_limits)
+    if job.step_model == "batch":
+        print_goodput(logs)
+    if has_details:
+        print_time_table(logs)
+    if job.setup.loader_name == "null":
+        check_exit_codes(logs)
+        return
     if job.variant == "packed":
         print(f"The longest document has {max(map(len, pool.texts)):,} characters.")
     print(verify_job(logs, pool, run_operation(checkout, list_bad_rows, logs[-1].job)))
@@ -180,24 +221,27 @@ def run_stages(arguments: argparse.Namespace, stack: ExitStack) -> None:
     machine = create_machine(arguments, stack)
     if arguments.variant == "packed":
         os.environ.update(prepare_environment("tokenizers 1.0", machine.directory))
-    jobs = {path: create_job(arguments, path) for path in map(Path.resolve, arguments.checkouts)}
-    first_job = next(iter(jobs.values()))
+    if arguments.tokenizer == "lookup":
+        pool.write_lookup_files()
+    checkouts, setups = [path.resolve() for path in arguments.checkouts], arguments.setups
+    pairs = islice(zip(cycle(checkouts), cycle(setups)), max(len(checkouts), len(setups)))
+    jobs = [(path, create_job(arguments, path, setup_name)) for path, setup_name in pairs]
+    first_job = jobs[0][1]
     if "corpus" in stages:
         upload_shards(first_job, pool, machine.host_index, len(machine.hosts))
         machine.barrier.wait()
     if "store" in stages:
         measure_store(machine, first_job)
-    for checkout, job in jobs.items():
+    for checkout, job in jobs:
         compileall.compile_dir(checkout / "src", quiet=2)  # As pip does.
         if not arguments.name:
             stack.callback(delete_prefix, job.prefix)
-        if "index" in stages:
+        if "index" in stages and job.setup.loader_name == "exactstream":
             build_indexes(machine, checkout, job, arguments)
     if "launch" in stages:
         for number, launch in enumerate(chain(*arguments.launches), arguments.first_launch_number):
-            for checkout, job in jobs.items():
-                jobs[checkout] = run_launch(machine, checkout, job, number, launch)
-    for checkout, job in jobs.items():
+            jobs = [(path, run_launch(machine, path, job, number, launch)) for path, job in jobs]
+    for checkout, job in jobs:
         if "collect" in stages:
             upload_logs(machine.directory, job, machine.host)
             machine.barrier.wait()

@@ -60,6 +60,14 @@ class DocumentPool:
         offsets = np.cumsum([0, *map(len, arrays)])
         np.savez_compressed(self._token_path, token_ids=np.concatenate(arrays), offsets=offsets)
 
+    def write_lookup_files(self) -> None:
+        """Write the tokens for a memory map, and each document's range by its checksum."""
+        token_ids, offsets = self.tokens
+        bounds = pairwise(offsets.tolist())
+        ranges = {key: (a, b - 1) for key, (a, b) in zip(self.checksums, bounds, strict=True)}
+        np.save(self.tokenizer_path.with_name("lookup.npy"), token_ids)
+        self.tokenizer_path.with_name("lookup.json").write_bytes(msgspec.json.encode(ranges))
+
     @cached_property
     def json_strings(self) -> list[bytes]:
         return list(map(msgspec.json.encode, self.texts))

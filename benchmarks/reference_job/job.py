@@ -28,8 +28,30 @@ SOURCES = {
 }
 
 
+class Setup(NamedTuple):
+    """A loader and its assignment. A microbatch has the tokens of `microbatch_size` sequences."""
+
+    description: str
+    loader_name: str = "exactstream"
+    is_elastic: bool = False
+    is_balanced: bool = True
+    unit: str | None = None
+    microbatch_size: int | None = None
+
+
+SETUPS = {
+    "default": Setup("the loader's default assignment", is_balanced=False),
+    "cost": Setup("whole items by cost"),
+    "elastic": Setup("ElasticBatchSize, and whole items by cost", is_elastic=True),
+    "fragments": Setup("fragments by cost", unit="fragment"),
+    "fragments-1": Setup("in microbatches of one sequence", unit="fragment", microbatch_size=1),
+    "fragments-2": Setup("in microbatches of two sequences", unit="fragment", microbatch_size=2),
+    "null": Setup("a loader that costs nothing, which shows the harness's own loss", "null"),
+}
+
+
 class Job(NamedTuple):
-    """The arguments of one launch. A launch's events change the fields that have defaults."""
+    """The arguments of one launch. A launch's events change the fields from `fork_count` on."""
 
     name: str
     variant: str
@@ -38,11 +60,23 @@ class Job(NamedTuple):
     index_name: str
     global_batch_size: int
     epoch_count: int | None
+    setup_name: str = "default"
+    step_model: str = "fixed"
+    sequence_length: int = SEQUENCE_LENGTH
+    tokenizer_name: str = "gpt2"
     fork_count: int = 0
     transform_number: int = 0
     excluded_paths: tuple[str, ...] = ()
     has_exclusion_list: bool = False
     skipped_steps: tuple[int, ...] = ()
+
+    @property
+    def setup(self) -> Setup:
+        return SETUPS[self.setup_name]
+
+    @property
+    def max_microbatch_tokens(self) -> int | None:
+        return self.setup.microbatch_size and self.setup.microbatch_size * self.sequence_length
 
     @property
     def source_names(self) -> list[str]:

@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import socket
 import sys
 import time
 from collections.abc import Iterator
@@ -14,7 +15,7 @@ import psutil
 
 from benchmarks.harness.processes import REPOSITORY_DIRECTORY
 from benchmarks.reference_job import operations
-from benchmarks.reference_job.corpus import DocumentPool, list_shards
+from benchmarks.reference_job.corpus import list_shards
 from benchmarks.reference_job.job import MAIN_SOURCE_NAME, Job
 from benchmarks.reference_job.logs import LaunchSettings, MachineSample, get_log_directory
 from benchmarks.reference_job.machine import Machine
@@ -38,7 +39,7 @@ def run_launch(machine: Machine, checkout: Path, job: Job, number: int, launch: 
     if machine.host_index == 0:
         (log_directory / "settings").write_bytes(msgspec.json.encode(settings))
     try:
-        with _start_workers(machine, checkout, settings, number, log_directory) as workers:
+        with _start_workers(machine, checkout, settings, log_directory) as workers:
             _monitor_workers(machine, workers, launch, log_directory / f"machine-{machine.host}")
     finally:
         machine.proxy.limits = StoreLimits()
@@ -77,9 +78,9 @@ def _apply_changes(machine: Machine, checkout: Path, job: Job, launch: Launch) -
 
 @contextmanager
 def _start_workers(
-    machine: Machine, checkout: Path, settings: LaunchSettings, number: int, log_directory: Path
+    machine: Machine, checkout: Path, settings: LaunchSettings, log_directory: Path
 ) -> Iterator[list[psutil.Popen]]:
-    """Start the workers in a new process group. Leaving the block sends it SIGKILL."""
+    """Start the workers and their barrier in a process group. Leaving the block kills it."""
     ranks, workers = machine.get_share(settings.launch.world_size), []
     environment = os.environ | operations.get_checkout_environment(checkout)
     environment |= {
@@ -91,8 +92,8 @@ def _start_workers(
     }
     arguments = {
         "job_fields": settings.job,
-        "tokenizer_path": str(DocumentPool(machine.directory).tokenizer_path),
-        "barrier_address": (machine.hosts[0], machine.first_port + 20 + number),
+        "pool_directory": str(machine.directory),
+        "barrier_address": (machine.hosts[0], machine.first_port + 2),
     }
     command = [*_EXECUTE_AT_END_OF_INPUT, sys.executable, "-m", "benchmarks.reference_job.worker"]
     read_descriptor, write_descriptor = os.pipe()
@@ -109,6 +110,9 @@ def _start_workers(
                 process_group=workers[0].pid if workers else 0,
             )
             workers.append(worker)
+        if machine.host_index == 0:
+            address, world_size = arguments["barrier_address"], settings.launch.world_size
+            workers.insert(1, _start_barrier(address, world_size, workers[0].pid, error_file))
         machine.barrier.wait()
         os.close(write_descriptor)
         yield workers
@@ -120,6 +124,18 @@ def _start_workers(
                 os.killpg(workers[0].pid, signal.SIGKILL)
         for worker in workers:
             worker.wait()
+
+
+def _start_barrier(address: tuple, world_size: int, process_group: int, error_file) -> psutil.Popen:
+    command = [sys.executable, "-m", "benchmarks.reference_job.step_barrier"]
+    with socket.create_server(address, backlog=world_size) as listener:
+        return psutil.Popen(
+            [*command, str(listener.fileno()), str(world_size)],
+            cwd=REPOSITORY_DIRECTORY,
+            stderr=error_file,
+            pass_fds=[listener.fileno()],
+            process_group=process_group,
+        )
 
 
 def _monitor_workers(
@@ -141,6 +157,7 @@ def _monitor_workers(
                 [proxy.requests.popleft() for _ in range(len(proxy.requests))],
                 sum(map(bool, exit_codes)),
                 _measure_resident_bytes(workers[-1]) if is_last else 0,
+                _measure_cpu_seconds(),
             )
             log_file.write(msgspec.json.encode(sample) + b"\n")
             if is_last:
@@ -154,6 +171,12 @@ def _get_limits(limits: StoreLimits, events: list[str], elapsed_seconds: float) 
     if OUTAGE_INTERVAL_SECONDS[0] <= elapsed_seconds < OUTAGE_INTERVAL_SECONDS[1]:
         limits = limits._replace(closes_connections="outage" in events, is_hanging="hang" in events)
     return limits
+
+
+def _measure_cpu_seconds() -> list[float]:
+    times = psutil.cpu_times()
+    kernel_seconds = times.system + times.irq + times.softirq
+    return [times.user + times.nice, kernel_seconds, times.iowait, times.steal, times.idle]
 
 
 def _measure_resident_bytes(worker: psutil.Popen) -> int:

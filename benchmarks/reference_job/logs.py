@@ -8,14 +8,15 @@ import zstandard
 
 from benchmarks.harness.checks import check_answer
 from benchmarks.reference_job.job import Job
-from benchmarks.reference_job.schedule import Launch
-from benchmarks.reference_job.store import list_object_sizes, open_prefix
-from benchmarks.reference_job.worker import (
+from benchmarks.reference_job.records import (
     BATCH_RECORD,
     FRAGMENT_RECORD,
     LOG_COLUMN_COUNT,
+    MICROBATCH_RECORD,
     START_RECORD,
 )
+from benchmarks.reference_job.schedule import Launch
+from benchmarks.reference_job.store import list_object_sizes, open_prefix
 
 
 class LaunchSettings(msgspec.Struct):
@@ -33,6 +34,7 @@ class MachineSample(msgspec.Struct):
     requests: list[tuple[float, str, str]]  # `StoreProxy.requests` since the previous sample.
     failed_worker_count: int
     resident_bytes: int  # In the last sample: of one worker with its child processes.
+    cpu_seconds: list[float]  # Of all cores: user, kernel, disk waits, stolen and idle.
 
 
 class LaunchLog:
@@ -76,6 +78,19 @@ class LaunchLog:
         """Return the first `step_count` steps that this launch must deliver."""
         steps = self._first_step + np.arange(step_count + len(self.job.skipped_steps))
         return steps[~np.isin(steps, self.job.skipped_steps)][:step_count]
+
+    def list_token_counts(self) -> list[np.ndarray]:
+        """Return the token counts of each delivered step's fragments. A row counts as one."""
+        steps, counts = self.fragments[self.fragments[:, 0].argsort()][:, [0, 5]].T
+        return np.split(counts, steps.searchsorted(self.delivered_steps[1:]))
+
+    def list_microbatches(self) -> list[np.ndarray]:
+        """Return each delivered step's `MICROBATCH_RECORD` values, by rank and microbatch."""
+        values = self.select_records(MICROBATCH_RECORD)
+        values = values[values[:, 0] < self.steps.stop]
+        values = values[values[:, 0].argsort(kind="stable")]
+        parts = np.split(values[:, 1:3], values[:, 0].searchsorted(self.delivered_steps[1:]))
+        return [part.reshape(self.launch.world_size, -1, 2) for part in parts]
 
     def select_records(self, kind: int) -> np.ndarray:
         """Return the step and the values of all ranks' records of `kind`."""

@@ -9,7 +9,12 @@ from benchmarks.harness.report import format_number, print_table
 from benchmarks.reference_job.job import CHECKPOINT_INTERVAL
 from benchmarks.reference_job.logs import LaunchLog
 from benchmarks.reference_job.proxy import StoreLimits
-from benchmarks.reference_job.worker import ARRIVAL_RECORD, CALL_RECORD, COMMIT_RECORD, START_RECORD
+from benchmarks.reference_job.records import (
+    ARRIVAL_RECORD,
+    CALL_RECORD,
+    COMMIT_RECORD,
+    START_RECORD,
+)
 
 _LOST_TIME_WINDOW_SECONDS = 120
 _STEADY_WINDOW_SECONDS = 30
@@ -163,7 +168,7 @@ def print_report(logs: list[LaunchLog], lane_count: int, limits: StoreLimits) ->
     header = list(dict.fromkeys(name for row in rows for name in row))
     title = (
         f"{job.name}: {job.variant}, {job.gigabytes:g} GB of {job.format_name}, "
-        f"index {job.index_name}, G = {job.global_batch_size}"
+        f"index {job.index_name}, G = {job.global_batch_size}, {job.setup_name}"
     )
     print_table(title, header, ([row.get(name, "") for name in header] for row in rows))
     if seconds := [value for log in logs for value in list_commit_seconds(log)]:

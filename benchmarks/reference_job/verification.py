@@ -9,7 +9,7 @@ from benchmarks.harness.checks import check_answer
 from benchmarks.reference_job.corpus import DocumentPool, compute_exclusion_mask, get_document_index
 from benchmarks.reference_job.job import MAIN_SOURCE_NAME, Job
 from benchmarks.reference_job.logs import LaunchLog
-from benchmarks.reference_job.worker import COMMIT_RECORD
+from benchmarks.reference_job.records import COMMIT_RECORD
 
 
 def verify_job(logs: list[LaunchLog], pool: DocumentPool, bad_rows: list[list]) -> str:
@@ -17,12 +17,11 @@ def verify_job(logs: list[LaunchLog], pool: DocumentPool, bad_rows: list[list]) 
 
     `bad_rows` has the source name, the epoch and the ID of each row that the job lists as bad.
     """
-    for log in logs:
-        samples = (s for samples in log.machines for s in samples if s.time <= log.end_time)
-        check_answer(not any(s.failed_worker_count for s in samples), "no failure before SIGKILL")
+    check_exit_codes(logs)
     logs = [log for log in logs if log.steps]
     check_answer(logs, "at least one complete step")
     for log in logs:
+        _check_step_sizes(log)
         _check_steps(log, pool)
     repeated_step_count = _check_resumes(logs)
     fragments = logs[0].fragments
@@ -42,12 +41,48 @@ def verify_job(logs: list[LaunchLog], pool: DocumentPool, bad_rows: list[list]) 
     )
 
 
-def _check_steps(log: LaunchLog, pool: DocumentPool) -> None:
-    """Check the size and the content of every step, including those that a resume discards."""
-    item_counts, global_counts, is_last = log.batches[:, :, :3].transpose(2, 0, 1)
-    check_answer((item_counts.sum(axis=0) == global_counts).all(), "the global row counts")
-    is_full = global_counts == log.job.global_batch_size
+def check_exit_codes(logs: list[LaunchLog]) -> None:
+    for log in logs:
+        failure_count = sum(samples[-1].failed_worker_count for samples in log.machines)
+        check_answer(not failure_count, "no failure before SIGKILL")
+
+
+def _get_batch_size(log: LaunchLog) -> int:
+    """Return the launch's rows or sequences in a step."""
+    target, world_size = log.job.global_batch_size, log.launch.world_size
+    if not log.job.setup.is_elastic:
+        return target
+    sizes = {
+        max(1, count) * world_size for count in (target // world_size, -(-target // world_size))
+    }
+    first_size = log.batches[:, 0, 0].sum()  # It decides a tie.
+    return min(sizes, key=lambda size: (abs(size - target), size != first_size))
+
+
+def _check_step_sizes(log: LaunchLog) -> None:
+    job, batch_size = log.job, _get_batch_size(log)
+    item_counts, global_counts, is_last, _, padding_counts = log.batches.transpose(2, 0, 1)[:5]
+    check_answer((is_last == is_last[0]).all(), "the same last step on all ranks")
+    token_counts = np.array([counts.sum() for counts in log.list_token_counts()])
+    if job.setup.unit == "fragment":
+        # The padding is not delivered. Only the last sequence of a source's epoch has any.
+        missing_counts = batch_size - token_counts / job.sequence_length
+        check_answer((missing_counts >= 0).all(), f"at most {batch_size} sequences' tokens a step")
+        is_full = missing_counts < len(job.source_names)
+    else:
+        check_answer((item_counts.sum(axis=0) == global_counts).all(), "the global row counts")
+        item_length = job.sequence_length if job.variant == "packed" else 1
+        is_equal = token_counts + padding_counts.sum(axis=0) == global_counts * item_length
+        check_answer(is_equal.all(), f"{item_length} tokens in each item")
+        is_full = global_counts == batch_size
     check_answer((is_full | (is_last > 0)).all(), "full steps before the last of an epoch")
+    if max_tokens := job.max_microbatch_tokens:
+        most_tokens = max(values[:, :, 1].max() for values in log.list_microbatches())
+        check_answer(most_tokens <= max_tokens, f"at most {max_tokens} tokens in a microbatch")
+
+
+def _check_steps(log: LaunchLog, pool: DocumentPool) -> None:
+    """Check the content of every step, including those that a resume discards."""
     _, sources, _, row_ids, offsets, counts, digests = log.fragments.T
     check_answer(not is_bad_row(row_ids).any(), "no bad row")
     check_answer(
@@ -83,6 +118,8 @@ def _check_resumes(logs: list[LaunchLog]) -> int:
         valid_steps = range(saved_step, log.steps.stop + 1)
         if (compute_exclusion_mask(log.job) != compute_exclusion_mask(previous_log.job)).any():
             step_rows.clear()  # An exclusion moves later rows to earlier steps.
+        if _get_batch_size(log) != _get_batch_size(previous_log):
+            step_rows.clear()
         rows = log.fragments[np.lexsort(log.fragments.T[::-1]), :-1]
         for part in np.split(rows, rows[:, 0].searchsorted(log.delivered_steps[1:])):
             repeated_step_count += (step := part[0, 0]) in step_rows
