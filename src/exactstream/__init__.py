@@ -24,6 +24,7 @@ _LAZY_MODULES = {
     "loader": ("Loader",),
     "metrics": ("LoaderMetrics", "Stall"),
     "options": (
+        "ElasticBatchSize",
         "LoaderOptions",
         "PackingOptions",
         "PrefetchOptions",
@@ -56,6 +57,7 @@ if TYPE_CHECKING:
     from exactstream.loader import Loader
     from exactstream.metrics import LoaderMetrics, Stall
     from exactstream.options import (
+        ElasticBatchSize,
         LoaderOptions,
         PackingOptions,
         PrefetchOptions,
@@ -88,6 +90,7 @@ __all__ = [
     "Batch",
     "Checkpoint",
     "CheckpointError",
+    "ElasticBatchSize",
     "ExactStreamError",
     "Loader",
     "LoaderMetrics",

@@ -14,7 +14,7 @@ from exactstream.batch import Batch, find_boundary
 from exactstream.checkpoint.records import Checkpoint, encode_metadata
 from exactstream.errors import ConfigurationError
 from exactstream.metrics import LoaderMetrics
-from exactstream.options import LoaderOptions, PackingOptions, Source
+from exactstream.options import BatchSizes, LoaderOptions, PackingOptions, Source
 from exactstream.order.state import JobSettings
 from exactstream.order.steps import StepBoundary
 from exactstream.runtime import configuration, misuse
@@ -43,6 +43,7 @@ class Loader:
         index_location: The location of an index, a `Source`, or a mapping of names to sources.
         global_batch_size: The rows (or packed sequences) of one step, over all ranks. A mapping
             such as `{0: 512, 1000: 2048}` gives the size from each of those steps on.
+            An `ElasticBatchSize`, also in a mapping, follows `world_size`.
         seed: Selects the shuffle. Fixed by the first run.
         shuffle: If False, each split follows the files. `split_count=1` then gives file order.
         transform: Maps a row's dict to any value. An exception makes the row bad. By default, a
@@ -89,7 +90,7 @@ class Loader:
         self,
         index_location: Location | Source | Mapping[str, Source],
         *,
-        global_batch_size: int | Mapping[int, int],
+        global_batch_size: BatchSizes,
         seed: int = 0,
         shuffle: bool = True,
         transform: Callable[..., Any] | None = None,
@@ -124,12 +125,10 @@ class Loader:
         self._earlier_exception_key = _identify_active_exception()
         self._pass_tracker = misuse.PassTracker(epoch_count)
         with broadcast_errors(topology, options, checkpoint_location, saves_checkpoints):
-            batch_size, batch_size_changes = configuration.describe_batch_sizes(global_batch_size)
             job = JobSettings(
                 sources=(),
                 default_split_count=1,
-                global_batch_size=batch_size,
-                batch_size_changes=batch_size_changes,
+                global_batch_size=1,
                 shuffle=bool(shuffle),
                 split_count=check_optional_count("split_count", split_count, MAX_SPLIT_COUNT),
                 seed=check_integer("seed", seed, -(2**63)),
@@ -145,7 +144,7 @@ class Loader:
                 ),
             )
             self._resources = LoaderResources(
-                job,
+                configuration.set_batch_sizes(job, global_batch_size, topology.world_size),
                 configuration.resolve_sources(index_location, epoch_count, columns, options),
                 topology,
                 options,

@@ -17,6 +17,7 @@ from exactstream.validation import (
     check_weight,
 )
 
+MAX_BATCH_SIZE = 1 << 20
 _MAX_INT32 = 2**31 - 1
 
 
@@ -91,6 +92,39 @@ class Source:
         ):
             text = redact_locations(repr(paths))
             raise ConfigurationError(f"excluded_paths must be a list of paths, got {text:.200}")
+
+
+@dataclass(frozen=True)
+class ElasticBatchSize:
+    """A `global_batch_size` that follows the worker count, so that all ranks get equally many rows.
+
+    The size is the positive multiple of `world_size * multiple_of` that is nearest to `target`,
+    or the larger of two. The order of the rows depends on `target` alone: a weight schedule counts
+    `target` rows as one step.
+
+    Attributes:
+        target: The preferred rows (or packed sequences) of one step.
+        multiple_of: Divides each rank's share of a step. Usually the microbatch size.
+
+    Raises:
+        ConfigurationError: An argument is not a positive integer, or exceeds 2**20.
+
+    Example:
+        ElasticBatchSize(2048)  # 2,048 at 1,024 workers, 2,032 at 1,016, and 1,920 at 384.
+    """
+
+    target: int
+    multiple_of: int = 1
+
+    def __post_init__(self) -> None:
+        for name in ("target", "multiple_of"):
+            value = check_integer(
+                f"ElasticBatchSize.{name}", getattr(self, name), 1, MAX_BATCH_SIZE
+            )
+            object.__setattr__(self, name, value)
+
+
+BatchSizes = int | ElasticBatchSize | Mapping[int, int | ElasticBatchSize]
 
 
 @dataclass(frozen=True)

@@ -57,7 +57,8 @@ class ConsumeJob:
         arguments += ["--checkpoint-location", self.checkpoint_location]
         arguments += ["--log-directory", self.log_directory]
         arguments += ["--transform", self.transform] if self.transform else []
-        defaults = "--global-batch-size 16 --split-count 8 --checkpoint-interval 5"
+        defaults = "--split-count 8 --checkpoint-interval 5"
+        defaults += " --global-batch-size 16" * ("--elastic-batch-size" not in options)
         return [*map(str, arguments), *defaults.split(), *options.split()]
 
     def run_processes(self, world_size, options="", weights=None):

@@ -18,7 +18,7 @@ from exactstream.checkpoint.skips import (
     describe_functions,
 )
 from exactstream.order.changes import find_weight_step
-from exactstream.order.comparison import have_same_rows
+from exactstream.order.comparison import ALL_STEPS, have_same_rows
 from exactstream.order.state import Samples, get_next_step
 
 
@@ -142,6 +142,8 @@ class Branch:
         )
         if any(skip.withheld_step < steps.stop for skip in first_skips ^ second_skips):
             return False
+        if any(run.settings.is_elastic for run in self.runs):  # Later runs keep its schedule steps.
+            steps = ALL_STEPS
         return have_same_rows(first.settings, second.settings, self._manifest.state, steps)
 
     def _find_stop_step(self, entry: CheckpointEntry) -> int | None:

@@ -7,6 +7,11 @@ from exactstream.checkpoint.encoding import ObjectReference, PendingObjects, rea
 from exactstream.checkpoint.names import MANIFEST_DIRECTORY, SETTINGS_DIRECTORY
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.errors import DamagedCheckpointError
+from exactstream.order.changes import (
+    check_consumed_batch_sizes,
+    check_consumed_weights,
+    has_new_schedule,
+)
 from exactstream.order.state import ORDER_VERSION, JobSettings, JobState
 from exactstream.storage import Store
 
@@ -18,6 +23,12 @@ class SettingsChange(Struct, frozen=True):
     settings: JobSettings
     # The preceding list of changes. It is a separate object, so that manifests do not grow.
     earlier_changes: ObjectReference | None = None
+    schedule_step: int | None = None  # That of the resumed `Checkpoint`.
+
+    @property
+    def weight_step(self) -> int:
+        """The step from which the weight schedules of `settings` apply."""
+        return self.step if self.schedule_step is None else self.schedule_step
 
 
 class Manifest(Struct, frozen=True):
@@ -49,6 +60,24 @@ def read_settings_changes(store: Store, manifest: Manifest) -> list[SettingsChan
         earlier = read_referenced_object(store, reference, list[SettingsChange])
         changes = [*earlier, replace(changes[0], earlier_changes=None), *changes[1:]]
     return changes
+
+
+def create_settings_change(
+    store: Store, entry: CheckpointEntry, manifest: Manifest, settings: JobSettings
+) -> SettingsChange:
+    """Return the change of a run that resumes `entry` with `settings`.
+
+    Raises:
+        ConfigurationError: A schedule has other values for consumed steps than the job had.
+    """
+    change = SettingsChange(entry.step, settings, schedule_step=entry.schedule_step)
+    if has_new_schedule(settings, manifest.settings):
+        changes = read_settings_changes(store, manifest)
+        history = {earlier.step: earlier.settings for earlier in changes}
+        check_consumed_batch_sizes(settings, history, change.step, entry.skipped_steps)
+        history = {earlier.weight_step: earlier.settings for earlier in changes}
+        check_consumed_weights(settings, history, change.weight_step, entry.skipped_steps)
+    return change
 
 
 def add_manifest(

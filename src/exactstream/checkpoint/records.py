@@ -37,6 +37,8 @@ class Checkpoint:
         skipped_steps: The steps that rollbacks have excluded from training.
         run_number: The `Loader.run_number` of the run that saved it.
         world_size, global_batch_size: Those of the run that saved it.
+        schedule_step: Once a job has had an `ElasticBatchSize`, the first step of its weight
+            schedules that has no consumed row. Otherwise None, since that is `step`.
     """
 
     checkpoint_id: str
@@ -50,6 +52,7 @@ class Checkpoint:
     run_number: int
     world_size: int
     global_batch_size: int
+    schedule_step: int | None = None
 
 
 class Skip(Struct, frozen=True):
@@ -102,6 +105,7 @@ class CheckpointEntry(Struct, frozen=True):
     earlier_bad_row_segment: ObjectReference | None = None  # The last one of any ancestor.
     # Of the bad-row objects up to this checkpoint, on any branch. None before format 4.
     bad_row_name_digest: int | None = None
+    schedule_step: int | None = None
 
     @property
     def last_bad_row_segment(self) -> ObjectReference | None:
@@ -128,6 +132,7 @@ class CheckpointEntry(Struct, frozen=True):
             self.run_number,
             self.world_size,
             self.global_batch_size,
+            self.schedule_step,
         )
 
 

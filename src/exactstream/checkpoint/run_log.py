@@ -38,8 +38,8 @@ from exactstream.checkpoint.manifest import (
     Manifest,
     SettingsChange,
     add_manifest,
+    create_settings_change,
     read_manifest,
-    read_settings_changes,
 )
 from exactstream.checkpoint.names import (
     BAD_ROW_DIRECTORY,
@@ -72,7 +72,7 @@ from exactstream.errors import (
     DamagedCheckpointError,
     RunSupersededError,
 )
-from exactstream.order.changes import check_consumed_steps
+from exactstream.order.batch_sizes import find_next_schedule_step
 from exactstream.order.invariants import check_state
 from exactstream.order.resume import create_initial_state
 from exactstream.order.state import JobSettings, JobState, get_job_epoch
@@ -476,10 +476,8 @@ class RunLog:
         )
         self._changes = manifest.settings_changes
         if settings != saved:
-            if settings.batch_size_changes or any(s.weight_changes for s in settings.sources):
-                history = {c.step: c.settings for c in read_settings_changes(self.store, manifest)}
-                check_consumed_steps(settings, history, manifest.state.step, entry.skipped_steps)
-            self._changes = [*self._changes, SettingsChange(manifest.state.step, settings)]
+            change = create_settings_change(self.store, entry, manifest, settings)
+            self._changes = [*self._changes, change]
         entry = upgrade_skips(skip_store, entry, manifest, self._last, settings)
         self._resumption = Resumption(skip_store, entry, manifest, settings, self._exclusions)
         return self._resumption.create_point()
@@ -529,4 +527,5 @@ class RunLog:
             has_ended=state.has_ended,
             earlier_bad_row_segment=parent.last_bad_row_segment if parent else None,
             bad_row_name_digest=self._bad_row_name_digest,
+            schedule_step=find_next_schedule_step(run.settings, state),
         )

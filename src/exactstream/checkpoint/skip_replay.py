@@ -16,6 +16,7 @@ from exactstream.checkpoint.skips import (
     summarize_order,
 )
 from exactstream.errors import ConfigurationError, TransformError
+from exactstream.order.batch_sizes import find_schedule_position
 from exactstream.order.changes import find_weight_step
 from exactstream.order.schedule_base import compute_shares
 from exactstream.order.splits import count_positions
@@ -192,9 +193,10 @@ def _find_missing_argument(replayed: JobSettings, own: JobSettings, state: JobSt
         return f"the transform with transform_version={replayed.transform_version!r}"
     own_sources = {source.name: source for source in own.sources}
     finished_names = {source.settings.name for source in state.phase.sources if source.is_finished}
+    first_step = find_schedule_position(replayed, state).step
     for source in replayed.sources:
-        weights = [source.get_weight(state.step)]
-        weights += [weight for step, weight in source.weight_changes if step > state.step]
+        weights = [source.get_weight(first_step)]
+        weights += [weight for step, weight in source.weight_changes if step > first_step]
         if source.name in finished_names or not any(weights):
             continue
         if (own_source := own_sources.get(source.name)) is None:

@@ -3,6 +3,9 @@
 A run that has the order of a skip's definition consumes its steps without delivering them, so all
 other steps keep their rows. Any other run omits the steps' numbers, and withholds the stored rows
 from the first step at which its order differs.
+
+A job that has had an elastic batch size always withholds the rows at once. Otherwise its order
+would depend on whether a run has the world size of the skip's definition.
 """
 
 import sys
@@ -51,6 +54,9 @@ def _find_withheld_step(
     The result is None if that run has the skip's rows in its steps, and so can consume them.
     """
     definition = skip_store.read_definition(skip)
+    schedules = (settings, *(run.settings for run in definition.runs))
+    if definition.state.phase.schedule_origin or any(s.is_elastic for s in schedules):
+        return 0
     stop_step = _find_stop_step(skip_store, skip, withheld_skips, settings)
     # A run from the rollback's checkpoint chooses its own lane counts for the added sources.
     phase = definition.state.phase

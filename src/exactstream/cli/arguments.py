@@ -3,9 +3,12 @@
 import argparse
 import math
 from collections.abc import Callable
+from functools import partial
 from inspect import signature
 from typing import Any, TypeAlias, TypeVar
 
+from exactstream.errors import ConfigurationError
+from exactstream.options import BatchSizes, ElasticBatchSize
 from exactstream.storage import StorageOptions
 
 # An operator at a terminal needs an error sooner than a training job does.
@@ -71,9 +74,45 @@ def parse_weight(text: str) -> float | dict[int, float]:
     return _parse_schedule(text, parse_number)
 
 
-def parse_batch_size(text: str) -> int | dict[int, int]:
+def _parse_batch_size(text: str) -> int | dict[int, int]:
     """Parse a count, or a schedule such as `0:512,1000:2048`."""
     return _parse_schedule(text, parse_count)
+
+
+def add_batch_size_options(group: OptionGroup) -> None:
+    """Add the options that `create_batch_sizes` reads."""
+    add = group.add_mutually_exclusive_group(required=True).add_argument
+    add(
+        "--global-batch-size",
+        type=_parse_batch_size,
+        metavar="COUNT",
+        help="or a schedule such as 0:512,1000:2048",
+    )
+    add(
+        "--elastic-batch-size",
+        type=_parse_batch_size,
+        metavar="TARGET",
+        help="use the multiple of the worker count that is nearest to this count or schedule",
+    )
+    group.add_argument(
+        "--multiple-of",
+        type=parse_count,
+        metavar="COUNT",
+        help="with --elastic-batch-size, divides each rank's share of a step (default: 1)",
+    )
+
+
+def create_batch_sizes(arguments: argparse.Namespace) -> BatchSizes:
+    """Return the `global_batch_size` argument of `Loader`."""
+    if (targets := arguments.elastic_batch_size) is None:
+        if arguments.multiple_of is not None:
+            raise ConfigurationError("--multiple-of needs --elastic-batch-size")
+        sizes: BatchSizes = arguments.global_batch_size
+        return sizes
+    create_size = partial(ElasticBatchSize, multiple_of=arguments.multiple_of or 1)
+    if isinstance(targets, int):
+        return create_size(targets)
+    return {step: create_size(target) for step, target in targets.items()}
 
 
 def _parse_schedule(text: str, parse_value: Callable[[str], T]) -> T | dict[int, T]:

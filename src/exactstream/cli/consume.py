@@ -12,6 +12,7 @@ import exactstream
 from exactstream.cli.arguments import (
     add_seconds_option,
     call_with_arguments,
+    create_batch_sizes,
     parse_count,
     parse_index,
     parse_number,
@@ -25,9 +26,8 @@ from exactstream.cli.source_arguments import (
 )
 from exactstream.importing import import_optional_transform
 from exactstream.options import PackingOptions
-from exactstream.testing.events import LoggedSettings
+from exactstream.testing.events import LoggedSettings, describe_batch_sizes
 from exactstream.testing.faults import FAULT_POINTS, FAULT_SIGNALS, Fault
-from exactstream.validation import check_integer, check_schedule
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -123,7 +123,7 @@ def _create_loader(arguments: argparse.Namespace) -> "exactstream.Loader":
     # The package imports Loader on first use, so `run`, which shares this module, never does.
     return exactstream.Loader(
         create_sources(arguments),
-        global_batch_size=arguments.global_batch_size,
+        global_batch_size=create_batch_sizes(arguments),
         seed=arguments.seed,
         transform=import_optional_transform(arguments.transform),
         transform_version=arguments.transform_version,
@@ -144,12 +144,8 @@ def _create_loader(arguments: argparse.Namespace) -> "exactstream.Loader":
 
 
 def _create_logged_settings(arguments: argparse.Namespace) -> LoggedSettings:
-    batch_size, changes = check_schedule(
-        "global_batch_size", arguments.global_batch_size, partial(check_integer, minimum=1)
-    )
     return LoggedSettings(
-        global_batch_size=batch_size,
-        batch_size_changes=changes,
+        **describe_batch_sizes(create_batch_sizes(arguments)),
         shuffle=arguments.shuffle,
         transform_version=arguments.transform_version,
         seed=arguments.seed,

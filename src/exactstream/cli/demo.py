@@ -58,6 +58,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="PATH",
         help="keep the data, index, checkpoints and logs in this new or empty directory",
     )
+    parser.add_argument(
+        "--elastic-batch-size", action="store_true", help="let the batch size follow the workers"
+    )
     add_json_option(parser)
 
 
@@ -66,12 +69,12 @@ def run_command(arguments: argparse.Namespace) -> int:
     if kept is not None and kept.exists() and any(kept.iterdir()):
         raise ConfigurationError(f"--output-directory must be new or empty, got {kept}")
     with nullcontext(kept) if kept else tempfile.TemporaryDirectory(prefix="exactstream-") as path:
-        report = _run_demo(Path(path))
+        report = _run_demo(Path(path), arguments.elastic_batch_size)
     print_result(arguments, report, print_report)
     return int(not report.is_exact)
 
 
-def _run_demo(directory: Path) -> VerificationReport:
+def _run_demo(directory: Path, is_elastic: bool) -> VerificationReport:
     bad_row_ids = generate_demo_corpus(directory / "data")
     build_index(directory / "data", directory / "index")
     print_line(
@@ -83,7 +86,7 @@ def _run_demo(directory: Path) -> VerificationReport:
         checkpoints = list_checkpoints(directory / "checkpoints")
         start = f"resume at step {checkpoints[-1].step}" if checkpoints else "start at step 0"
         print_line(f"{launch.world_size} workers {start}; {launch.description}.", sys.stderr)
-        _run_launch(directory, launch)
+        _run_launch(directory, launch, is_elastic)
     print_line("Verifying the workers' logs against the data files.", sys.stderr)
     print_line("", sys.stderr)
     options = VerificationOptions(
@@ -93,13 +96,13 @@ def _run_demo(directory: Path) -> VerificationReport:
     return verify_logs([directory / "logs"], data, options)
 
 
-def _run_launch(directory: Path, launch: _Launch) -> None:
+def _run_launch(directory: Path, launch: _Launch, is_elastic: bool) -> None:
     worker_arguments = [
         str(directory.absolute() / "index"),
         f"--checkpoint-location={directory / 'checkpoints'}",
         f"--log-directory={directory / 'logs'}",
         f"--transform={_TRANSFORM}",
-        "--global-batch-size=256",
+        "--elastic-batch-size=256" if is_elastic else "--global-batch-size=256",
         "--checkpoint-interval=10",
         "--wait-for-checkpoints",
         *launch.fault_arguments,

@@ -7,6 +7,7 @@ from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.manifest import Manifest, read_manifest
 from exactstream.checkpoint.records import LogRecord
 from exactstream.errors import DamagedCheckpointError
+from exactstream.order.batch_sizes import apply_targets, find_next_schedule_step
 from exactstream.order.state import WHOLE_SUBSET, Changes
 from exactstream.storage import Store
 
@@ -29,6 +30,8 @@ class SettingsDescription:
 
     first_step: int
     global_batch_sizes: dict[int, float]
+    target_batch_sizes: dict[int, float] | None  # Only with an `ElasticBatchSize`.
+    schedule_step: int | None
     sequence_length: int | None
     transform_version: str | None
     shuffle: bool
@@ -90,7 +93,9 @@ def _describe_settings(manifest: Manifest) -> SettingsDescription:
         )
     return SettingsDescription(
         change.step,
-        _convert_schedule(job.global_batch_size, job.batch_size_changes),
+        _convert_schedule(*job.batch_size_schedule),
+        _convert_schedule(*apply_targets(job).batch_size_schedule) if job.is_elastic else None,
+        find_next_schedule_step(job, state),
         job.packing.sequence_length if job.packing else None,
         job.transform_version,
         job.shuffle,
@@ -124,6 +129,8 @@ def _format_settings(settings: SettingsDescription) -> list[tuple[str, str]]:
     values = {
         "Settings changed at step": settings.first_step,
         "Global batch size": _format_schedule(settings.global_batch_sizes),
+        "Elastic target": _format_schedule(settings.target_batch_sizes or {}),
+        "Step of weight schedules": settings.schedule_step,
         "Sequence length": settings.sequence_length,
         "Transform version": settings.transform_version,
         "Shuffle": not settings.shuffle and "off",

@@ -4,11 +4,11 @@ import argparse
 from dataclasses import fields
 
 from exactstream.cli.arguments import (
+    add_batch_size_options,
     add_seconds_option,
     add_storage_options,
     call_with_arguments,
     create_storage_options,
-    parse_batch_size,
     parse_count,
     parse_index,
     parse_number,
@@ -23,13 +23,7 @@ def add_loader_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("index_location", nargs="?", help="path or URL; omit it with --source")
     group = parser.add_argument_group("loader", "These are the arguments of Loader.")
     add = group.add_argument
-    add(
-        "--global-batch-size",
-        type=parse_batch_size,
-        required=True,
-        metavar="COUNT",
-        help="or a schedule such as 0:512,1000:2048",
-    )
+    add_batch_size_options(group)
     add("--checkpoint-location", metavar="LOCATION")
     add("--rendezvous-location", metavar="LOCATION")
     add("--data-location", metavar="LOCATION")

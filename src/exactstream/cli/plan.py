@@ -13,11 +13,12 @@ from contextlib import ExitStack
 from dataclasses import replace
 
 from exactstream.cli.arguments import (
+    add_batch_size_options,
     add_seconds_option,
     add_storage_options,
     call_with_arguments,
+    create_batch_sizes,
     create_storage_options,
-    parse_batch_size,
     parse_count,
     parse_epoch_count,
     parse_index,
@@ -44,7 +45,7 @@ from exactstream.validation import check_number, check_optional_count
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("index_location", nargs="+", help="path or URL")
-    add("--global-batch-size", type=parse_batch_size, required=True, metavar="COUNT")
+    add_batch_size_options(parser)
     add("--workers", type=parse_count, nargs="+", required=True, metavar="COUNT")
     add("--split-count", type=parse_count, metavar="COUNT", help="default: as Loader chooses it")
     add("--bad-row-fraction", type=parse_number, default=0.0, metavar="FRACTION", help="expected")
@@ -104,6 +105,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     request = call_with_arguments(
         PlanRequest,
         arguments,
+        global_batch_size=create_batch_sizes(arguments),
         world_sizes=arguments.workers,
         ending_sources=arguments.ends_job,
         startup_seconds=0.0,
@@ -187,6 +189,7 @@ def _print_plan(plan: JobPlan, locations: list[str]) -> None:
     rows = [
         (
             world.world_size,
+            f"{world.global_batch_size:,}",
             f"{world.min_rank_row_count} to {world.max_rank_row_count}",
             f"{world.utilization:.0%}",
             f"{world.memory_bytes / 1e9:.3f} GB",
@@ -194,9 +197,8 @@ def _print_plan(plan: JobPlan, locations: list[str]) -> None:
         )
         for world in plan.worlds
     ]
-    print_table(
-        ["workers", "rows per rank", "utilization", "memory per worker", "read per resume"], rows
-    )
+    balance_headers = ["workers", "batch size", "rows per rank", "utilization"]
+    print_table([*balance_headers, "memory per worker", "read per resume"], rows)
     print_line()
     _print_store_load(plan)
     for warning in plan.warnings:

@@ -8,7 +8,7 @@ import signal
 from collections import defaultdict
 from collections.abc import Sequence
 
-from exactstream.cli.arguments import add_seconds_option, parse_count
+from exactstream.cli.arguments import add_seconds_option, create_batch_sizes, parse_count
 from exactstream.cli.consume import add_worker_arguments
 from exactstream.cli.loader_arguments import create_loader_options
 from exactstream.cli.output import print_error
@@ -33,6 +33,7 @@ def _add_launch_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     # Report an invalid argument once here, not once per worker.
     describe_sources(arguments)
+    create_batch_sizes(arguments)
     create_loader_options(arguments)
     launch_parser = argparse.ArgumentParser(allow_abbrev=False)
     _add_launch_arguments(launch_parser)

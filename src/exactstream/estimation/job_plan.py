@@ -1,7 +1,7 @@
 """Estimates what a job will need from its indexes, without running it."""
 
 from collections.abc import Sequence
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 
 from exactstream.estimation.forecast import JobForecast, count_steps, forecast_epochs, forecast_job
 from exactstream.estimation.request import PlanRequest
@@ -12,6 +12,7 @@ from exactstream.estimation.worker_memory import predict_memory
 from exactstream.index import Index
 from exactstream.order.balance import MIN_UTILIZATION, compute_balance
 from exactstream.order.state import JobSettings
+from exactstream.runtime.configuration import set_batch_sizes
 
 
 @dataclass(frozen=True)
@@ -19,6 +20,7 @@ class WorldPlan(StoreLoad):
     """One worker count. Row counts are exact for full steps, and byte counts are estimates.
 
     Attributes:
+        global_batch_size: With a schedule, the largest.
         utilization: The mean rows per rank, over the mean rows of each step's largest batch.
             With a schedule, that of the least even batch size.
         memory_bytes: The index, open blocks and full prefetch queue of the rank with most splits.
@@ -26,6 +28,7 @@ class WorldPlan(StoreLoad):
     """
 
     world_size: int
+    global_batch_size: int
     idle_rank_count: int
     min_rank_row_count: int
     max_rank_row_count: int
@@ -36,7 +39,10 @@ class WorldPlan(StoreLoad):
 
 @dataclass(frozen=True)
 class JobPlan:
-    """The result of `compute_plan`. `forecast` is None for a job without an end."""
+    """The result of `compute_plan`. `forecast` is None for a job without an end.
+
+    With an `ElasticBatchSize`, its step counts assume the target.
+    """
 
     row_count: int
     file_count: int
@@ -63,11 +69,9 @@ def compute_plan(index: Index | Sequence[Index], request: PlanRequest) -> JobPla
     item_count = sum(source.item_count for source in sources) * (1 - request.bad_row_fraction)
     step_count = count_steps(job, round(item_count))
     stop_step = forecast.step_count if forecast else request.stop_step
-    later_sizes = (n for step, n in job.batch_size_changes if stop_step is None or step < stop_step)
-    batch_sizes = {job.global_batch_size, *later_sizes}
     worlds = [
-        _plan_world(sources, request, batch_sizes, split_count, step_count, w)
-        for w in request.world_sizes
+        _plan_world(sources, request, job, step_count, stop_step, world_size)
+        for world_size in request.world_sizes
     ]
     warnings = [] if step_count else ["an epoch yields no step, so the loader raises"]
     last_change = max((step for s in job.sources for step, _ in s.weight_changes), default=0)
@@ -128,17 +132,25 @@ def _forecast_job(
 def _plan_world(
     sources: list[SourceSizes],
     request: PlanRequest,
-    batch_sizes: set[int],
-    split_count: int,
+    job: JobSettings,
     step_count: int,
+    stop_step: int | None,
     world_size: int,
 ) -> WorldPlan:
+    job, split_count = (
+        set_batch_sizes(job, request.global_batch_size, world_size),
+        job.default_split_count,
+    )
+    request = replace(request, global_batch_size=max(job.batch_sizes))
+    later_sizes = (n for step, n in job.batch_size_changes if stop_step is None or step < stop_step)
+    batch_sizes = {job.global_batch_size, *later_sizes}
     balances = (compute_balance(size, split_count, world_size) for size in batch_sizes)
     min_row_counts, max_row_counts, utilizations = zip(*balances, strict=True)
     memory = predict_memory(sources, request, split_count, world_size)
     store_load = predict_store_load(sources, request, split_count, world_size, step_count, memory)
     return WorldPlan(
         world_size=world_size,
+        global_batch_size=max(batch_sizes),
         idle_rank_count=max(0, world_size - split_count),
         min_rank_row_count=min(min_row_counts),
         max_rank_row_count=max(max_row_counts),

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from exactstream.errors import ConfigurationError
 from exactstream.estimation.store_limits import StoreLimits
-from exactstream.options import PrefetchOptions, Source
+from exactstream.options import BatchSizes, ElasticBatchSize, PrefetchOptions, Source
 from exactstream.reading.read_policy import count_read_ahead_steps
 from exactstream.validation import check_integer
 
@@ -29,7 +29,7 @@ class PlanRequest:
         store_limits: Without them, the plan has no lost time.
     """
 
-    global_batch_size: int | Mapping[int, int]
+    global_batch_size: BatchSizes
     world_sizes: Sequence[int]
     split_count: int | None = None
     bad_row_fraction: float = 0.0
@@ -50,9 +50,10 @@ class PlanRequest:
 
     @property
     def max_batch_size(self) -> int:
-        """Memory is planned for this size."""
+        """Memory is planned for this size. An elastic one counts with its target."""
         sizes = self.global_batch_size
-        return max(sizes.values()) if isinstance(sizes, Mapping) else sizes
+        values = sizes.values() if isinstance(sizes, Mapping) else [sizes]
+        return max(size.target if isinstance(size, ElasticBatchSize) else size for size in values)
 
     @property
     def has_transform(self) -> bool:

@@ -10,12 +10,13 @@ from exactstream.index import Index
 from exactstream.index.layout import ROOT_NAME
 from exactstream.index.reader import read_root
 from exactstream.index.shuffled.blocks import TABLE_BYTES_PER_ROW
+from exactstream.order.batch_sizes import apply_targets
 from exactstream.order.changes import check_weights
 from exactstream.order.defaults import choose_lane_counts, choose_split_count
 from exactstream.order.state import JobSettings, PackingSettings
 from exactstream.reading.planner import TOKEN_BYTES
 from exactstream.reading.row_store import OPEN_ROW_OVERHEAD_BYTES
-from exactstream.runtime.configuration import describe_batch_sizes, describe_source
+from exactstream.runtime.configuration import describe_source, set_batch_sizes
 
 _PAGE_BLOCK_BYTES = 48  # The memory of a block in a loaded page, besides its record.
 
@@ -62,20 +63,19 @@ def measure_sources(
         describe_source(str(i), source, indexes[i]) for i, source in enumerate(sources)
     )
     check_weights([(source.weight, source.weight_changes) for source in settings])
-    batch_size, batch_size_changes = describe_batch_sizes(request.global_batch_size)
     packing = PackingSettings(request.sequence_length, None) if request.sequence_length else None
     split_count = request.split_count or choose_split_count(
         request.max_batch_size, settings, packing
     )
     job = JobSettings(
         settings,
-        batch_size,
+        1,
         split_count,
         is_mixture=len(indexes) > 1,
         drop_last=request.drop_last,
         packing=packing,
-        batch_size_changes=batch_size_changes,
     )
+    job = apply_targets(set_batch_sizes(job, request.global_batch_size, 1))
     lane_counts, sizes = choose_lane_counts(job, split_count), []
     weights = [max([s.weight, *dict(s.weight_changes).values()]) for s in settings]
     for number, (index, source) in enumerate(zip(indexes, settings, strict=True)):

@@ -2,16 +2,20 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from itertools import pairwise
 
 from msgspec.structs import replace
 
 from exactstream.errors import ConfigurationError
+from exactstream.order.batch_sizes import apply_targets
+from exactstream.order.mixer import choose_column_stride
 from exactstream.order.state import Changes, JobSettings, JobState, Phase, get_scheduled_value
 
 _Schedule = tuple[float, Changes[float]]  # The value at step 0, and its changes.
+# The name of each schedule of a run, that schedule, and the one of an earlier run.
+_SchedulePairs = Iterator[tuple[str, _Schedule, _Schedule]]
 
 
 def check_weights(schedules: Sequence[_Schedule], first_step: int = 0) -> None:
@@ -42,11 +46,12 @@ def list_change_steps(settings: JobSettings, state: JobState, item: int) -> dict
     Such a step has new weights, a new period or further withheld rows. `item` is the first item of
     `state.step`. The keys assume full steps, so they hold up to the end of the job's epoch.
     """
-    get_period = partial(
-        compute_step_period, settings, state.split_count, state.phase.order_version
+    get_layout = partial(
+        compute_column_layout, settings, state.split_count, state.phase.order_version
     )
     steps = {step for source in settings.sources for step, _ in source.weight_changes}
-    steps.update(s for s, _ in settings.batch_size_changes if get_period(s) != get_period(s - 1))
+    size_changes = (*settings.batch_size_changes, *settings.batch_size_targets[1:])
+    steps.update(s for s, _ in size_changes if get_layout(s) != get_layout(s - 1))
     steps.update(skip.withheld_step for skip in state.phase.deferred_skips)
     return {
         item + count_built_items(settings, state, s): s for s in sorted(steps) if s >= state.step
@@ -61,13 +66,21 @@ def count_built_items(settings: JobSettings, state: JobState, stop_step: int) ->
     )
 
 
-def compute_step_period(
+def compute_column_layout(
     settings: JobSettings, split_count: int, order_version: int, step: int
-) -> int:
-    """Return the largest `Phase.period` that divides a round and the batch size of `step`."""
+) -> tuple[int, int]:
+    """Return the largest period that divides a round and the target of `step`, and its stride."""
+    settings = apply_targets(settings)
     if order_version < 3 or not settings.is_mixture:
-        return compute_period(settings, split_count)
-    return math.gcd(split_count, settings.get_batch_size(step))
+        period = compute_period(settings, split_count)
+    else:
+        period = math.gcd(split_count, settings.get_batch_size(step))
+    return period, choose_column_stride(period) if settings.is_step_elastic(step) else 1
+
+
+def set_column_layout(settings: JobSettings, phase: Phase, split_count: int, step: int) -> Phase:
+    period, stride = compute_column_layout(settings, split_count, phase.order_version, step)
+    return replace(phase, period=period, column_stride=stride)
 
 
 def compute_period(settings: JobSettings, split_count: int) -> int:
@@ -110,8 +123,34 @@ def set_weights(settings: JobSettings, phase: Phase, step: int) -> Phase:
     return replace(phase, sources=tuple(sources))
 
 
-def check_consumed_steps(
+def has_new_schedule(settings: JobSettings, saved: JobSettings) -> bool:
+    """Return whether `settings` has a schedule that `saved` lacks. A new world size adds none."""
+    pairs = (*_pair_batch_sizes(settings, saved), *_pair_weights(settings, saved))
+    return any(schedule != saved_schedule for _, schedule, saved_schedule in pairs)
+
+
+def check_consumed_batch_sizes(
     settings: JobSettings,
+    history: dict[int, JobSettings],
+    step: int,
+    skipped_steps: Sequence[tuple[int, int]],
+) -> None:
+    """Apply `_check_consumed_steps` to the batch sizes. Elastic ones count with their targets."""
+    _check_consumed_steps(partial(_pair_batch_sizes, settings), history, step, skipped_steps)
+
+
+def check_consumed_weights(
+    settings: JobSettings,
+    history: dict[int, JobSettings],
+    step: int,
+    skipped_steps: Sequence[tuple[int, int]],
+) -> None:
+    """Apply `_check_consumed_steps` to the weights. `history` and `step` are in schedule steps."""
+    _check_consumed_steps(partial(_pair_weights, settings), history, step, skipped_steps)
+
+
+def _check_consumed_steps(
+    pair_schedules: Callable[[JobSettings], _SchedulePairs],
     history: dict[int, JobSettings],
     step: int,
     skipped_steps: Sequence[tuple[int, int]],
@@ -124,7 +163,7 @@ def check_consumed_steps(
     """
     accepted: defaultdict[str, list[_Schedule]] = defaultdict(list)
     for start_step, stop_step in reversed(list(pairwise([*history, step]))):
-        for name, schedule, saved_schedule in _pair_schedules(settings, history[start_step]):
+        for name, schedule, saved_schedule in pair_schedules(history[start_step]):
             valid_schedules = [saved_schedule, *accepted[name]]
             if saved_schedule[1]:
                 accepted[name].append(saved_schedule)
@@ -142,16 +181,13 @@ def check_consumed_steps(
                     )
 
 
-def _pair_schedules(
-    settings: JobSettings, saved: JobSettings
-) -> Iterator[tuple[str, _Schedule, _Schedule]]:
-    """Yield the name of each schedule of `settings`, that schedule, and the one of `saved`."""
+def _pair_batch_sizes(settings: JobSettings, saved: JobSettings) -> _SchedulePairs:
+    settings, saved = apply_targets(settings), apply_targets(saved)
     if settings.batch_size_changes:
-        yield (
-            "global_batch_size",
-            (settings.global_batch_size, settings.batch_size_changes),
-            (saved.global_batch_size, saved.batch_size_changes),
-        )
+        yield "global_batch_size", settings.batch_size_schedule, saved.batch_size_schedule
+
+
+def _pair_weights(settings: JobSettings, saved: JobSettings) -> _SchedulePairs:
     saved_weights = {s.name: (s.weight, s.weight_changes) for s in saved.sources}
     for source in settings.sources:
         if source.weight_changes:

@@ -4,10 +4,12 @@ import sys
 from bisect import bisect_left
 from functools import partial
 
-from exactstream.order.changes import compute_step_period, count_built_items
+from exactstream.order.changes import compute_column_layout, count_built_items
 from exactstream.order.defaults import choose_lane_counts
 from exactstream.order.schedule import create_next_phase
 from exactstream.order.state import Changes, JobSettings, JobState, T, get_scheduled_value
+
+ALL_STEPS = range(sys.maxsize)
 
 
 def find_differing_step(
@@ -26,6 +28,10 @@ def find_differing_step(
 
     if _have_other_lane_counts(first, second, state):
         return steps.start
+    if first.is_elastic or second.is_elastic or state.phase.schedule_origin:
+        # Any schedule step can lie in `steps`.
+        describe = partial(_describe_order, state, ALL_STEPS, ALL_STEPS.stop)
+        return None if describe(first) == describe(second) else steps.start
     if not has_difference(steps[-1]):
         return None
     return steps[bisect_left(steps, True, key=has_difference)]
@@ -95,7 +101,8 @@ def _describe_order(
     return (
         sources,
         _select_steps(settings.global_batch_size, settings.batch_size_changes, batch_steps),
-        compute_step_period(settings, state.split_count, state.phase.order_version, steps.start),
+        compute_column_layout(settings, state.split_count, state.phase.order_version, steps.start),
+        settings.batch_size_targets,
         (settings.is_mixture, settings.drop_last, settings.packing, settings.transform_version),
     )
 

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from exactstream.order.batch_sizes import apply_targets
 from exactstream.order.changes import compute_period
 from exactstream.order.state import JobSettings, PackingSettings, SourceSettings
 
@@ -70,6 +71,7 @@ def choose_lane_counts(
     A shuffled copy needs only one lane, because each of its blocks holds rows of many files.
     `first_batch_sizes` replace the scheduled changes, so that a new entry changes no lane count.
     """
+    settings = apply_targets(settings)
     if first_batch_sizes:
         settings = replace(settings, batch_size_changes=tuple(enumerate(first_batch_sizes, 1)))
     byte_count = _compute_open_bytes(max(settings.batch_sizes), settings.sources, settings.packing)

@@ -5,10 +5,14 @@ sources' shares are laid end to end over the columns. A column inside one share 
 source. A column that several shares overlap alternates among them in proportion. So a source
 lives on about `weight * split_count` splits, and every `period` items hold each source's share.
 
+An elastic step need not hold whole periods, and would then lack the sources of the columns that it
+misses. Item `n` then lies in column `n * stride % period`, which spreads out each share.
+
 From order version 4 on, the alternation after a change of the shares starts from the sources'
 errors so far. Frequent changes would otherwise add up their rounding errors.
 """
 
+import math
 from collections import Counter
 from functools import lru_cache
 from itertools import accumulate
@@ -20,6 +24,7 @@ from numpy.typing import NDArray
 from exactstream.order.shuffle import IntArray, compute_offsets, derive_keys
 
 _MAX_ITEM = 1 << 61
+_STRIDE_SEARCH_RADIUS = 64
 
 
 def divide_turns(
@@ -35,10 +40,31 @@ def divide_turns(
     return is_left, np.where(is_left, left_counts, turns - left_counts)
 
 
+@lru_cache(maxsize=64)
+def choose_column_stride(period: int) -> int:
+    """Return a stride with which any consecutive items cover the columns evenly.
+
+    The sum of the continued fraction's terms of `stride / period` bounds their discrepancy. It is
+    smallest near the golden ratio.
+    """
+    center, radius = (math.isqrt(5 * period**2) - period) // 2, _STRIDE_SEARCH_RADIUS
+    strides = range(max(1, center - radius), min(period, center + radius) + 1)
+    coprime_strides = (stride for stride in strides if math.gcd(stride, period) == 1)
+    return min(coprime_strides, key=lambda stride: _sum_quotients(period, stride))
+
+
+def _sum_quotients(numerator: int, denominator: int) -> int:
+    total = 0
+    while denominator:
+        total += numerator // denominator
+        numerator, denominator = denominator, numerator % denominator
+    return total
+
+
 class Mixer:
     """Assigns slots to the sources of a mixture, in proportion to their shares.
 
-    A pure function of its arguments. The period divides the split count.
+    A pure function of its arguments. `period` divides the split count and is coprime to `stride`.
     """
 
     def __init__(
@@ -48,6 +74,7 @@ class Mixer:
         period: int,
         first_item: int = 0,
         errors: tuple[int, ...] = (),
+        stride: int = 1,
     ) -> None:
         """`shares` has a source index and a positive integer weight for each active source.
 
@@ -56,7 +83,8 @@ class Mixer:
         self._source_indices = np.array([index for index, _ in shares], np.int64)
         self._share_indices = {index: number for number, (index, _) in enumerate(shares)}
         self._split_count = split_count
-        self._period = period
+        self._period, self._stride = period, stride
+        self._column_items = np.arange(period) * pow(stride, -1, period) % period  # The first ones.
         self._round_turn_count = split_count // period  # Of each column.
         self._column_width = sum(share for _, share in shares)
         self._bounds = compute_offsets(np.array([share for _, share in shares], np.int64)) * period
@@ -93,7 +121,7 @@ class Mixer:
         """Return the source index for each item number of a one-dimensional array."""
         rounds, split_ids = np.divmod(items, self._split_count)
         turns = self._rotate_turns(rounds, split_ids // self._period, 1)
-        columns = split_ids % self._period
+        columns = split_ids * self._stride % self._period
         firsts, stops = self._first_shares[columns], self._stop_shares[columns]
         # Halve the shares of each column until one is left.
         while len(shared := np.flatnonzero(stops - firsts > 1)):
@@ -113,9 +141,10 @@ class Mixer:
     def compute_split_rates(self, source_index: int) -> tuple[IntArray, IntArray]:
         """Return the source's splits and their relative item rates, by descending rate and ID."""
         columns, widths = self._get_columns(source_index)
-        split_ids = (np.arange(0, self._split_count, self._period)[:, None] + columns).ravel()
+        period_starts = np.arange(0, self._split_count, self._period)
+        split_ids = (period_starts[:, None] + self._column_items[columns]).ravel()
         rates = np.tile(widths, self._round_turn_count)
-        order = (-rates).argsort(kind="stable")
+        order = np.lexsort((split_ids, -rates))
         return split_ids[order], rates[order]
 
     def list_items(self, source_index: int, first_item: int, item_count: int) -> IntArray:
@@ -125,10 +154,11 @@ class Mixer:
         margin = 2 * self._round_turn_count  # The first and the last round count only in part.
         is_whole = widths == self._column_width
         turns = first_turn + np.arange(item_count // max(1, int(is_whole.sum())) + margin)
-        parts = [(self._locate_turns(turns)[:, None] + columns[is_whole]).ravel()]
+        whole_items = self._column_items[columns[is_whole]]
+        parts = [(self._locate_turns(turns)[:, None] + whole_items).ravel()]
         for column in columns[~is_whole].tolist():
             turns = self._list_turns(source_index, column, first_turn, item_count + margin)
-            parts.append(self._locate_turns(turns) + column)
+            parts.append(self._locate_turns(turns) + self._column_items[column])
         items = np.concatenate(parts)
         return np.sort(items[items >= first_item])[:item_count]
 
@@ -145,7 +175,7 @@ class Mixer:
         `error_sums[i]` is the error of all sources before the source `i`.
         """
         columns, first_item = self._shared_columns, self._first_item
-        items = first_item + (columns - first_item) % self._period
+        items = first_item + (self._column_items[columns] - first_item) % self._period
         rounds, split_ids = np.divmod(items, self._split_count)
         turns = self._rotate_turns(rounds, split_ids // self._period, 1)
         for column, turn in zip(columns.tolist(), turns.tolist(), strict=True):
@@ -168,7 +198,8 @@ class Mixer:
     def _list_turn_bounds(self, column: int, stop_item: int) -> list[int]:
         """Return the starts and stops of the turn ranges of a column's items before `stop_item`."""
         turn_count = self._round_turn_count
-        round_index, count = divmod(-((column - stop_item) // self._period), turn_count)
+        item_count = -((self._column_items.item(column) - stop_item) // self._period)
+        round_index, count = divmod(item_count, turn_count)
         start = self._rotate_turns(np.array([round_index]), np.array([0]), 1).item()
         wrapped_count = max(0, start + count - (round_index + 1) * turn_count)
         return [0, round_index * turn_count + wrapped_count, start, start + count - wrapped_count]

@@ -1,15 +1,22 @@
 """Derives a run's first state from its settings and the checkpoint that it resumes."""
 
 import math
+import sys
 
 from msgspec.structs import replace
 
+from exactstream.order.batch_sizes import (
+    ScheduleView,
+    apply_targets,
+    create_schedule_view,
+    update_schedule_origin,
+)
 from exactstream.order.changes import (
     apply_weights,
     check_weights,
-    compute_step_period,
     find_weight_step,
     list_change_steps,
+    set_column_layout,
 )
 from exactstream.order.defaults import choose_lane_counts
 from exactstream.order.resume_checks import check_resumable, list_shortened_sources
@@ -35,9 +42,12 @@ def create_initial_state(settings: JobSettings, order_version: int | None = None
     split_count = settings.split_count or settings.default_split_count
     phase = Phase(0, (), order_version or ORDER_VERSION)
     if phase.order_version >= 4:
-        sizes = settings.batch_sizes
+        sizes = apply_targets(settings).batch_sizes
         phase = replace(phase, first_batch_sizes=(max(sizes), math.gcd(*sizes)))
-    return _apply_settings(settings, JobState(split_count, 0, 0, phase, [], [], []), False)
+    state = update_schedule_origin(
+        settings, settings, JobState(split_count, 0, 0, phase, [], [], [])
+    )
+    return _apply_settings(settings, state, False)
 
 
 def create_resumed_state(settings: JobSettings, saved: JobSettings, state: JobState) -> JobState:
@@ -48,7 +58,7 @@ def create_resumed_state(settings: JobSettings, saved: JobSettings, state: JobSt
     check_resumable(settings, saved, state)
     # Checkpoint formats 1 and 2 do not record `has_ended`.
     state = replace(state, has_ended=state.has_ended or not compute_shares(state.phase.sources))
-    state = apply_row_changes(settings, saved, state)
+    state = apply_row_changes(settings, saved, update_schedule_origin(settings, saved, state))
     if state.phase.order_version >= 4 and _adds_lookahead(settings, saved, state):
         state = state.start_phase(create_next_phase(state))
     if indices := list_shortened_sources(settings, state):
@@ -76,14 +86,23 @@ def _cancel_passes(state: JobState, indices: list[int]) -> JobState:
 
 def _apply_settings(settings: JobSettings, state: JobState, has_other_items: bool) -> JobState:
     """`has_other_items` says that the undelivered rows may give other items than before."""
-    check_weights([(s.weight, s.weight_changes) for s in settings.sources], state.step)
     state = _add_sources(settings, state)
+    if state.phase.schedule_origin:  # `select_skips` defers no skip of such a job.
+        state = start_withholding(state, sys.maxsize)
+    view = create_schedule_view(settings, state)
+    check_weights([(s.weight, s.weight_changes) for s in settings.sources], view.state.step)
+    resumed = _apply_schedules(view, has_other_items)
+    return replace(resumed, step=state.step, omitted_steps=state.omitted_steps)
+
+
+def _apply_schedules(view: ScheduleView, has_other_items: bool) -> JobState:
+    settings, state, _ = view
     step = get_next_step(state.omitted_steps, state.step)
     weight_step = find_weight_step(settings, apply_weights(settings, state.phase, step), step)
     state = start_withholding(state, weight_step)
     if state.phase.order_version == 1:
         return _resume_version_1(settings, state, has_other_items)
-    return _resume_version_2(settings, state, has_other_items)
+    return _resume_version_2(view._replace(state=state), has_other_items)
 
 
 def _resume_version_1(settings: JobSettings, state: JobState, has_other_items: bool) -> JobState:
@@ -103,28 +122,30 @@ def _describe_mix(phase: Phase) -> dict[int, tuple[int, bool]]:
     return {index: (share, phase.sources[index].repeats) for index, share in shares.items()}
 
 
-def _resume_version_2(settings: JobSettings, state: JobState, has_other_items: bool) -> JobState:
+def _resume_version_2(view: ScheduleView, has_other_items: bool) -> JobState:
+    settings, state, consumed_count = view
     schedule = create_schedule(state.phase, state.split_count)
     following = schedule.create_next_phase(state.slot)
     item = following.first_item
-    change_items = list_change_steps(settings, state, item)
+    change_items = list_change_steps(settings, state, item - consumed_count)
+    last_step = state.step if consumed_count else state.step - 1
 
     def apply_mix(phase: Phase, step: int) -> Phase:
-        period = compute_step_period(settings, state.split_count, phase.order_version, step)
-        return replace(apply_weights(settings, phase, step), period=period)
+        phase = apply_weights(settings, phase, step)
+        return set_column_layout(settings, phase, state.split_count, step)
 
     def keeps_placement(phase: Phase) -> bool:
         return not (has_other_items or has_other_mix(phase, schedule))
 
     if state.phase.stop_item == item and item in change_items:
         # The planner applies this step's mix, as it would have without the resume.
-        phase = apply_mix(following, state.step - 1)
+        phase = apply_mix(following, last_step)
         if keeps_placement(phase):
             return state.start_phase(phase)
     stop_item = next((stop for stop in change_items if stop > item), None)
     step = get_next_step(state.omitted_steps, state.step)
-    if state.has_ended and not compute_shares(apply_mix(following, state.step - 1).sources):
-        step = state.step - 1  # The last step's weights still end the job, so no later ones apply.
+    if state.has_ended and not compute_shares(apply_mix(following, last_step).sources):
+        step = last_step  # The last step's weights still end the job, so no later ones apply.
     phase = apply_mix(state.phase, step)
     if has_other_mix(phase, schedule):
         following = start_mix(following, state.phase, state.split_count)

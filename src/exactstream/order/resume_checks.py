@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from exactstream.errors import ConfigurationError
+from exactstream.order.batch_sizes import apply_targets, find_schedule_position
 from exactstream.order.changes import apply_weights, compute_period
 from exactstream.order.row_changes import has_same_tokenization
 from exactstream.order.state import JobSettings, JobState, Phase
@@ -24,7 +25,8 @@ def check_new_run(settings: JobSettings, saved: JobSettings, state: JobState) ->
     check_resumable(settings, saved, state)
     _check_token_checksums(settings, saved, state)
     if state.phase.order_version == 2 and settings.is_mixture and saved.is_mixture:
-        _check_future_batch_sizes(settings, saved, state)
+        state = replace(state, step=find_schedule_position(saved, state).step)
+        _check_future_batch_sizes(apply_targets(settings), apply_targets(saved), state)
 
 
 def list_shortened_sources(settings: JobSettings, state: JobState) -> list[int]:

@@ -19,7 +19,8 @@ from exactstream.order.state import Phase
 def get_phase_mixer(phase: Phase, split_count: int) -> Mixer:
     shares = tuple(compute_shares(phase.sources).items())
     errors = tuple(source.share_error for source in phase.sources)
-    return get_mixer(shares, split_count, phase.period, phase.mix_first_item, errors)
+    period, stride = phase.column_layout
+    return get_mixer(shares, split_count, period, phase.mix_first_item, errors, stride)
 
 
 class ScheduleV2(Schedule):

@@ -402,7 +402,8 @@ class Sequencer:
             self.buffer.truncate_queues(np.arange(len(self.queues)), self.queues.cursors[:, CURSOR])
             replaced_sources = list(range(len(phase.sources)))
         new_tails = set(change.token_ranges)
-        if (self.schedule.shares, phase.period) != (old_schedule.shares, old_phase.period):
+        old_mix = (old_schedule.shares, old_phase.column_layout)
+        if (self.schedule.shares, phase.column_layout) != old_mix:
             new_tails |= self.schedule.shares.keys() - old_schedule.shares
             for index in self.schedule.shares:
                 self._add_slot_queues(index)

@@ -81,6 +81,11 @@ class PackingSettings(Struct, frozen=True):
     split_documents: bool = True
 
 
+class BatchSizeTarget(Struct, frozen=True, array_like=True):
+    size: int
+    multiple_of: int | None = None  # As in `ElasticBatchSize`. None for a fixed size.
+
+
 class JobSettings(Struct, frozen=True):
     """The arguments that affect the order. All ranks of a run have the same."""
 
@@ -97,6 +102,17 @@ class JobSettings(Struct, frozen=True):
     shuffle: bool = True
     batch_size_changes: Changes[int] = ()  # `global_batch_size` applies before the first.
     accepted_transform_versions: tuple[str | None, ...] = ()
+    # If any size is elastic, the requested ones from step 0 on. `global_batch_size` and
+    # `batch_size_changes` are always those that the run delivers. See `order.batch_sizes`.
+    batch_size_targets: tuple[tuple[int, BatchSizeTarget], ...] = ()
+
+    @property
+    def is_elastic(self) -> bool:
+        return bool(self.batch_size_targets)
+
+    @property
+    def batch_size_schedule(self) -> tuple[int, Changes[int]]:
+        return self.global_batch_size, self.batch_size_changes
 
     @property
     def batch_sizes(self) -> list[int]:
@@ -104,6 +120,10 @@ class JobSettings(Struct, frozen=True):
 
     def get_batch_size(self, step: int) -> int:
         return get_scheduled_value(self.global_batch_size, self.batch_size_changes, step)
+
+    def is_step_elastic(self, step: int) -> bool:
+        target = get_scheduled_value(BatchSizeTarget(1), self.batch_size_targets, step)
+        return target.multiple_of is not None
 
     def get_bad_row_limit(self, row_count: int) -> int:
         """Return the bad rows that an epoch may have. A tiny source gets 100 by default."""
@@ -199,6 +219,8 @@ class Phase(Struct, frozen=True):
         mix_first_item: From order version 4 on, where the shares or the period last changed.
         first_batch_sizes: From order version 4 on, the largest batch size of the job's first run
             and the greatest common divisor of all. They select the lane counts of added sources.
+        column_stride: Above 1, the sources alternate within the period. See `Mixer`.
+        schedule_origin: From a job's first elastic run on, a schedule step and its first item.
     """
 
     first_round: int
@@ -210,6 +232,12 @@ class Phase(Struct, frozen=True):
     deferred_skips: tuple[DeferredSkip, ...] = ()
     mix_first_item: int = 0
     first_batch_sizes: tuple[int, ...] = ()
+    column_stride: int = 1
+    schedule_origin: tuple[int, int] | None = None
+
+    @property
+    def column_layout(self) -> tuple[int, int]:
+        return self.period, self.column_stride
 
     @property
     def checks_images(self) -> bool:

@@ -8,11 +8,12 @@ from itertools import groupby
 
 from msgspec.structs import replace
 
+from exactstream.order.batch_sizes import create_schedule_view
 from exactstream.order.changes import (
-    compute_step_period,
     count_built_items,
     find_weight_step,
     list_change_steps,
+    set_column_layout,
     set_weights,
 )
 from exactstream.order.mixer import Mixer
@@ -50,7 +51,8 @@ def reset_placement(phase: Phase) -> Phase:
 
 
 def has_other_mix(phase: Phase, schedule: Schedule) -> bool:
-    return (compute_shares(phase.sources), phase.period) != (schedule.shares, schedule.phase.period)
+    mix = (compute_shares(phase.sources), phase.column_layout)
+    return mix != (schedule.shares, schedule.phase.column_layout)
 
 
 def start_mix(phase: Phase, previous: Phase, split_count: int) -> Phase:
@@ -138,12 +140,15 @@ class _SourceSplits:
 
 
 class RulesV2:
-    """Implements `TransitionRules` for a run that starts from `state` with item `first_item`."""
+    """Implements `TransitionRules` for a run that starts from `state` with item `first_item`.
+
+    All of its step numbers are schedule steps.
+    """
 
     def __init__(self, settings: JobSettings, state: JobState, first_item: int) -> None:
-        self._settings = settings
+        self._settings, state, consumed_count = create_schedule_view(settings, state)
         self._split_count = state.split_count
-        self._set_reference_step(state, first_item)
+        self._set_reference_step(state, first_item - consumed_count)
         # Otherwise a round takes one row from every split, and equal lengths end in one round.
         self._moves_tails = settings.is_mixture or settings.packing is not None
 
@@ -192,11 +197,8 @@ class RulesV2:
             # A pass that ends here too does so in the next phase, as it would after a resume.
             step = self._change_steps[phase.first_item]
             later_items = (item for item in self._change_steps if item > phase.first_item)
-            phase = replace(
-                self._apply_step(phase, step),
-                stop_item=next(later_items, None),
-                period=compute_step_period(self._settings, split_count, phase.order_version, step),
-            )
+            phase = replace(self._apply_step(phase, step), stop_item=next(later_items, None))
+            phase = set_column_layout(self._settings, phase, split_count, step)
         else:
             for index in schedule.shares:
                 if phase.sources[index].tail_item_count == 0:

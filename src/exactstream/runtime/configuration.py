@@ -3,20 +3,31 @@
 import logging
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
-from functools import partial
 from typing import Any
+
+from msgspec import structs
 
 from exactstream.errors import ConfigurationError
 from exactstream.formats import ReadOptions
 from exactstream.index import Index, open_index
 from exactstream.index.layout import get_file_table_name
-from exactstream.options import LoaderOptions, PackingOptions, Source, TransformOptions
+from exactstream.options import (
+    MAX_BATCH_SIZE,
+    BatchSizes,
+    ElasticBatchSize,
+    LoaderOptions,
+    PackingOptions,
+    Source,
+    TransformOptions,
+)
 from exactstream.order.balance import MIN_UTILIZATION, compute_balance
+from exactstream.order.batch_sizes import apply_world_size
 from exactstream.order.changes import check_weights
 from exactstream.order.state import (
     DEFAULT_SOURCE_NAME,
     WHOLE_SUBSET,
-    Changes,
+    BatchSizeTarget,
+    JobSettings,
     PackingSettings,
     SourceSettings,
 )
@@ -191,10 +202,28 @@ def describe_source(
     )
 
 
-def describe_batch_sizes(global_batch_size: int | Mapping[int, int]) -> tuple[int, Changes[int]]:
-    """Return the size of step 0, and each later change."""
-    check_size = partial(check_integer, minimum=1, maximum=MAX_SPLIT_COUNT)
-    return check_schedule("global_batch_size", global_batch_size, check_size)
+def set_batch_sizes(
+    job: JobSettings, global_batch_size: BatchSizes, world_size: int
+) -> JobSettings:
+    """Return `job` with the sizes that the argument `global_batch_size` has at `world_size`."""
+    first, changes = check_schedule("global_batch_size", global_batch_size, _describe_batch_size)
+    targets = ((0, first), *changes)
+    job = apply_world_size(structs.replace(job, batch_size_targets=targets), world_size)
+    for step, target in targets:
+        if (size := job.get_batch_size(step)) > MAX_BATCH_SIZE:
+            raise ConfigurationError(
+                f"ElasticBatchSize({target.size}, multiple_of={target.multiple_of}) gives "
+                f"global_batch_size={size} at world_size={world_size}, but the maximum is "
+                f"{MAX_BATCH_SIZE}; lower target or multiple_of"
+            )
+    is_elastic = any(target.multiple_of for _, target in targets)
+    return job if is_elastic else structs.replace(job, batch_size_targets=())
+
+
+def _describe_batch_size(name: str, value: object) -> BatchSizeTarget:
+    if isinstance(value, ElasticBatchSize):
+        return BatchSizeTarget(value.target, value.multiple_of)
+    return BatchSizeTarget(check_integer(name, value, 1, MAX_BATCH_SIZE))
 
 
 def describe_versions(versions: Iterable[object]) -> tuple[str | None, ...]:

@@ -11,6 +11,7 @@ from exactstream.coordination.transport.network import start_coordinator_process
 from exactstream.index.exclusions import ExclusionRequest
 from exactstream.ipc.child_process import ChildProcess
 from exactstream.options import LoaderOptions, Source
+from exactstream.order.batch_sizes import apply_targets
 from exactstream.order.defaults import choose_split_count
 from exactstream.order.state import JobSettings
 from exactstream.pipeline.collation import Collator
@@ -75,7 +76,7 @@ class LoaderResources:
                 )
                 for name, source in sources.items()
             )
-            max_batch_size = max([job.global_batch_size, *dict(job.batch_size_changes).values()])
+            max_batch_size = max(apply_targets(job).batch_sizes)
             split_count = choose_split_count(max_batch_size, source_settings, job.packing)
             job = replace(job, sources=source_settings, default_split_count=split_count)
             if checkpoint_location is None:

@@ -51,7 +51,7 @@ def create_join_event(loader: Loader, settings: LoggedSettings, *, read_only: bo
         world_size=loader.world_size,
         split_count=loader.split_count,
         resumed_checkpoint=create_checkpoint_reference(resumed) if resumed else None,
-        settings=settings,
+        settings=settings.apply_world_size(loader.world_size),
         new_job_order_version=ORDER_VERSION,
     )
 

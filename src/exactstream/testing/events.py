@@ -5,9 +5,13 @@ import threading
 import time
 from collections.abc import Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Literal, TypeAlias
+from typing import TYPE_CHECKING, Any, Literal, TypeAlias
 
 import msgspec
+from msgspec.structs import replace
+
+from exactstream.options import BatchSizes, ElasticBatchSize
+from exactstream.validation import check_schedule
 
 if TYPE_CHECKING:
     from exactstream.checkpoint.records import Checkpoint
@@ -53,10 +57,40 @@ class LoggedSettings(msgspec.Struct, frozen=True, kw_only=True):
     transform_is_batched: bool = False
     transform_takes_context: bool = False
     transform_version: str | None = None
+    # If any size is elastic: each first step, with its target and its `multiple_of` or None.
+    batch_size_targets: tuple[tuple[int, int, int | None], ...] = ()
 
     def get_batch_size(self, step: int) -> int:
         sizes = (size for first_step, size in self.batch_size_changes if first_step <= step)
         return [self.global_batch_size, *sizes][-1]
+
+    def apply_world_size(self, world_size: int) -> "LoggedSettings":
+        """Replace each elastic size by the one that a run must have at `world_size`."""
+        sizes = []
+        for step, target, multiple_of in self.batch_size_targets:
+            unit = world_size * multiple_of if multiple_of else 1
+            lower = max(unit, target - target % unit)
+            sizes.append((step, lower if target - lower < lower + unit - target else lower + unit))
+        if not sizes:
+            return self
+        return replace(self, global_batch_size=sizes[0][1], batch_size_changes=tuple(sizes[1:]))
+
+
+def describe_batch_sizes(global_batch_size: BatchSizes) -> dict[str, Any]:
+    """Return the fields of `LoggedSettings` for that argument of `Loader`."""
+
+    def describe_size(_: str, size: Any) -> tuple[int, int | None]:
+        return (
+            (size.target, size.multiple_of) if isinstance(size, ElasticBatchSize) else (size, None)
+        )
+
+    first, changes = check_schedule("global_batch_size", global_batch_size, describe_size)
+    targets = tuple((step, *size) for step, size in ((0, first), *changes))
+    return {
+        "global_batch_size": first[0],
+        "batch_size_changes": tuple(target[:2] for target in targets[1:]),
+        "batch_size_targets": targets if any(target[2] for target in targets) else (),
+    }
 
 
 class CheckpointReference(msgspec.Struct, frozen=True):
@@ -66,6 +100,7 @@ class CheckpointReference(msgspec.Struct, frozen=True):
     run_number: int
     step: int
     skipped_steps: tuple[tuple[int, int], ...] = ()
+    schedule_step: int | None = None
 
 
 def create_checkpoint_reference(checkpoint: "Checkpoint") -> CheckpointReference:
@@ -75,6 +110,7 @@ def create_checkpoint_reference(checkpoint: "Checkpoint") -> CheckpointReference
         checkpoint.run_number,
         checkpoint.step,
         tuple((steps.start, steps.stop) for steps in checkpoint.skipped_steps),
+        checkpoint.schedule_step,
     )
 
 

@@ -67,17 +67,20 @@ def compare_split_sequences(first: Lineage, second: Lineage) -> list[int] | None
     """Return the splits whose row sequences differ, whatever the batch sizes.
 
     Returns None if the sequences need not agree: mixing, skipping and `drop_last` change them,
-    as do other `item_settings`. With different partial epochs, only earlier epochs are compared.
+    as do other `item_settings`. Elastic mixtures with equal targets and sources must agree. With
+    different partial epochs, only earlier epochs are compared.
     """
     runs = [span.run for span in (*first.spans, *second.spans)]
     if len({run.item_settings for run in runs}) > 1:
         return None
+    mixes = {_describe_mix(run) for run in runs}
+    has_same_mix = len(mixes) == 1 and bool(runs[0].settings.batch_size_targets)
     for lineage in (first, second):
         settings = [span.run.settings for span in lineage.spans]
         has_skips = (
             lineage.skipped_steps or lineage.moved_spans or lineage.unlogged_skipped_unit_count
         )
-        if has_skips or any(s.is_mixture or s.drop_last for s in settings):
+        if has_skips or any((s.is_mixture and not has_same_mix) or s.drop_last for s in settings):
             return None
     has_one_count = len({run.fractional_epoch_count for run in runs}) == 1
     first_sequences, second_sequences = (
@@ -90,6 +93,12 @@ def compare_split_sequences(first: Lineage, second: Lineage) -> list[int] | None
         if (other := second_sequences.get(split_id)) is not None
         and not np.array_equal(sequence[: len(other)], other[: len(sequence)])
     ]
+
+
+def _describe_mix(run: LoggedRun) -> object:
+    targets = run.settings.batch_size_targets
+    sizes = tuple((step, size, multiple_of is None) for step, size, multiple_of in targets)
+    return sizes, frozenset(run.settings.sources)
 
 
 def _get_step_sizes(run: LoggedRun, steps: Column) -> Column:

@@ -179,11 +179,12 @@ class _LineageChecker:
     def _finish_last_epochs(self) -> Iterator[Violation]:
         """Mark the epochs that must be complete for the data to end."""
         run, steps = self._lineage.spans[-1]
+        last_steps = run.list_weight_steps(steps.stop - 1)
         sources = [
             s
             for s in run.settings.sources
-            if (s.get_weight(steps.stop - 1) and s.get_weight(steps.stop))
-            or any(weight for step, weight in s.weight_changes if step >= steps.stop)
+            if all(map(s.get_weight, (*last_steps, last_steps.stop)))
+            or any(weight for step, weight in s.weight_changes if step >= last_steps.stop)
         ]
         if ending_sources := [s for s in sources if s.ends_job and s.epoch_count]:
             last_counters = {source: self._get_last_counter(source) for source in ending_sources}

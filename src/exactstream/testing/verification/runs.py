@@ -4,6 +4,7 @@ import sys
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -141,6 +142,42 @@ class LoggedRun:
         epoch_count = self.settings.sources[0].epoch_count or 0
         return epoch_count if epoch_count % 1 else 0
 
+    @property
+    def has_schedule_steps(self) -> bool:
+        """Whether this run or an ancestor is elastic, so that the weights follow item counts."""
+        resumed = self.resumed_checkpoint
+        has_elastic_ancestor = resumed is not None and resumed.schedule_step is not None
+        return has_elastic_ancestor or bool(self.settings.batch_size_targets)
+
+    def list_weight_steps(self, step: int) -> range:
+        """Return the steps of the weight schedules in which the items of `step` can lie."""
+        if not self.has_schedule_steps:
+            return range(step, step + 1)
+        resumed = self.resumed_checkpoint
+        first = last = self.start_step
+        if resumed and resumed.schedule_step is not None:  # The previous one may be incomplete.
+            first, last = max(0, resumed.schedule_step - 1), resumed.schedule_step
+        item_count = self._item_offsets.item(np.searchsorted(self.steps, step))
+        stop_count = item_count + self.settings.get_batch_size(step)
+        return range(self._add_items(first, item_count), self._add_items(last, stop_count - 1) + 1)
+
+    @cached_property
+    def _item_offsets(self) -> Column:
+        item_counts = self.longest_log.batches.global_row_count
+        return np.concatenate([[0], np.cumsum(item_counts, dtype=np.int64)])
+
+    def _add_items(self, step: int, item_count: int) -> int:
+        """Return the schedule step that has the item `item_count` after the start of `step`."""
+        settings = self.settings
+        sizes = [entry[:2] for entry in settings.batch_size_targets]
+        sizes = sizes or [(0, settings.global_batch_size), *settings.batch_size_changes]
+        for (_, size), (stop_step, _) in pairwise([*sizes, (sys.maxsize, 0)]):
+            step_count = min(max(0, stop_step - step), item_count // size)
+            step, item_count = step + step_count, item_count - step_count * size
+            if step < stop_step:
+                break
+        return step
+
     def select_settings_changes(self, step: int) -> _Changes:
         return tuple(change for change in self.settings_changes if change[0] <= step)
 
@@ -196,7 +233,8 @@ class LoggedRun:
         return int(steps[next_epochs >= epoch].min(initial=sys.maxsize))
 
     def _list_moved_skips(self, changes: _Changes) -> _Changes:
-        """Pending skips affect the order if their rows come from another order."""
+        """Pending skips affect the order if their rows come from another order, or if the job has
+        been elastic, which always withholds them."""
         parent, skipped = self.parent, self.skipped_steps
         key = (changes, skipped, self.epoch_counts)
         if parent and (parent.settings_changes, parent.skipped_steps, parent.epoch_counts) == key:
@@ -205,7 +243,10 @@ class LoggedRun:
         ranges = (*pending, *(s for s, _ in self._skip_origins if s.stop > self.start_step))
         bounds = sorted({s[i] for s in ranges for i in (0, -1) if self._is_skipped(s[i])})
         origins = tuple(origin for step in bounds for origin in self.list_skip_origins(step))
-        if all((r.settings_changes, r.epoch_counts) == (changes, key[2]) for r in origins):
+        has_same_order = all(
+            (r.settings_changes, r.epoch_counts) == (changes, key[2]) for r in origins
+        )
+        if has_same_order and not (origins and self.has_schedule_steps):
             return ()
         return ((self.start_step, (pending, origins)),)
 
@@ -215,7 +256,7 @@ class LoggedRun:
             (settings.global_batch_size, settings.seed, self.split_count, settings.drop_last),
             (settings.sequence_length, settings.separator_token_id, self._order_version),
             frozenset(settings.sources) if settings.is_mixture else epoch_count,
-            (settings.batch_size_changes, self.item_settings),
+            (settings.batch_size_changes, settings.batch_size_targets, self.item_settings),
         )
         if changes and changes[-1][1] == order_settings:
             return changes

@@ -97,12 +97,19 @@ def _has_paused_source(run: LoggedRun, log: WorkerLog) -> bool:
 
     def may_start_early(source: LoggedSource, step: int) -> bool:
         """A later weight applies once all sources that have a weight at `step` have ended."""
-        return any(weight for start, weight in source.weight_changes if start > step) and not any(
-            other.get_weight(step) and (source_steps[other] > step).any() for other in sources
+        return any(
+            any(weight for start, weight in source.weight_changes if start > weight_step)
+            and not any(
+                o.get_weight(weight_step) and (source_steps[o] > step).any() for o in sources
+            )
+            for weight_step in run.list_weight_steps(step)
         )
 
     return any(
-        not (source.get_weight(step) or may_start_early(source, step))
+        not (
+            any(map(source.get_weight, run.list_weight_steps(step)))
+            or may_start_early(source, step)
+        )
         for source in sources
         if 0 in (source.weight, *dict(source.weight_changes).values())
         for step in source_steps[source].tolist()
