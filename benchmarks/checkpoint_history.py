@@ -37,8 +37,7 @@ def create_loader(index: Path | dict[str, Source], location: str) -> Loader:
 def create_history(index: Path, location: str, checkpoint_count: int) -> None:
     """Save one checkpoint with a loader, and commit its state again until the count is reached."""
     with create_loader(index, location) as loader:
-        next(loader)
-        loader.save_checkpoint()
+        loader.save_checkpoint(after_batch=next(loader))
     with closing(open_store(location)) as store:
         manifest = read_manifest(store, read_last_record(store).latest)
         settings, writer_id = manifest.settings_changes[-1].settings, secrets.token_hex(16)
@@ -74,10 +73,11 @@ def measure_operations(index: Path, location: str) -> dict[str, float]:
         with measure_time("`load_state_dict` of an older checkpoint"):
             loader.load_state_dict(state)
         for step, name in enumerate(["First commit", "Second commit"], oldest.step):
-            check_answer(next(loader).step == step, "the step after the resume")
+            batch = next(loader)
+            check_answer(batch.step == step, "the step after the resume")
             time.sleep(_STEP_SECONDS)
             with measure_time(name):
-                loader.save_checkpoint().result()
+                loader.save_checkpoint(after_batch=batch).result()
     return seconds
 
 
@@ -99,8 +99,7 @@ def measure_reweightings(index: Path, location: str) -> None:
     for count in range(max(_REWEIGHTING_COUNTS) + 1):
         sources = {f"source-{i}": Source(index, 1 + i * count) for i in range(6)}
         with create_loader(sources, location) as loader:
-            next(loader)
-            loader.save_checkpoint()
+            loader.save_checkpoint(after_batch=next(loader))
         if count in _REWEIGHTING_COUNTS:
             with closing(open_store(location)) as store:
                 latest = read_last_record(store).latest

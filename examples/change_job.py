@@ -78,7 +78,7 @@ def run_worker(directory, changes, rank, world_size):
                     token_ids = sequence.token_ids[start:stop].tolist()
                     log.write(json.dumps([batch.step, source, row_id, offset, token_ids]) + "\n")
             if step_count % CHECKPOINT_INTERVAL == 0 or batch.is_last_in_epoch:
-                loader.save_checkpoint().result()
+                loader.save_checkpoint(after_batch=batch).result()
             if step_count == CHECKPOINT_INTERVAL + 2 and len(changes) < len(LAUNCHES):
                 os.kill(os.getpid(), signal.SIGKILL)
 

@@ -30,4 +30,4 @@ with Loader(
             with (output_directory / name).open("wb", buffering=0) as file:
                 np.save(file, counts)
                 os.fsync(file)
-            loader.save_checkpoint({"model": name})
+            loader.save_checkpoint({"model": name}, after_batch=batch)

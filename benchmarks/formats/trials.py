@@ -48,9 +48,9 @@ def _create_worker(index_location: str, **arguments) -> Loader:
 def advance_checkpoint(index_location: str, checkpoint_location: str, step: int) -> list[int]:
     """Save a checkpoint before `step`, and return that step's row IDs."""
     with _create_worker(index_location, checkpoint_location=checkpoint_location) as loader:
-        while next(loader).step + 1 < step:
+        while (batch := next(loader)).step + 1 < step:
             pass
-        loader.save_checkpoint().result()
+        loader.save_checkpoint(after_batch=batch).result()
         return next(loader).row_ids
 
 

@@ -52,11 +52,16 @@ class ExactStream:
             transform=lambda row: {"uid": row["uid"], "text": row["text"] + ""},  # Null is bad.
         )
         self._is_resumed = state is not None
-        return (batch.rows for batch in self._loader)
+        self._batch = None
+        return map(self._get_rows, self._loader)
+
+    def _get_rows(self, batch):
+        self._batch = batch
+        return batch.rows
 
     def get_state(self):
         """Only the first launch, which is not timed, waits for the commit."""
-        future = self._loader.save_checkpoint()
+        future = self._loader.save_checkpoint(after_batch=self._batch)
         if not self._is_resumed:
             future.result()
         return {}

@@ -155,7 +155,8 @@ def time_first_batch(index_locations, weights, sequence_length, checkpoint_locat
         packing=PackingOptions(sequence_length, corpus.EOS_TOKEN_ID),
         checkpoint_location=checkpoint_location,
     ) as loader:
-        assert len(next(loader).rows[0].token_ids) == sequence_length
+        batch = next(loader)
+        assert len(batch.rows[0].token_ids) == sequence_length
         seconds = time.perf_counter() - start_time
-        loader.save_checkpoint().result()
+        loader.save_checkpoint(after_batch=batch).result()
     return seconds

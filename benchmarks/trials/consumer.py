@@ -44,7 +44,9 @@ def measure_call_latency(
             run_step(step_seconds)
             if batch.step % _CHECKPOINT_INTERVAL == 0:
                 start_time = time.perf_counter()
-                futures[batch.step + 1] = loader.save_checkpoint({"step": batch.step})
+                futures[batch.step + 1] = loader.save_checkpoint(
+                    {"step": batch.step}, after_batch=batch
+                )
                 seconds["save_checkpoint()"].append(time.perf_counter() - start_time)
     check_answer(all(f.result().step == step for step, f in futures.items()), "all checkpoints")
     return {"seconds": seconds, "row_ids": row_ids}
@@ -76,7 +78,7 @@ def measure_idle_cost(step_count: int, has_transform: bool, **arguments) -> dict
             call_time = time.thread_time()
             batch = next(loader)
             if step % 20 == 19:
-                futures.append(loader.save_checkpoint())
+                futures.append(loader.save_checkpoint(after_batch=batch))
             call_seconds.append(time.thread_time() - call_time)
             row_ids += [row["uid"] for row in batch.rows]
             thread_counts.append(sum(process.num_threads() for process in processes))

@@ -13,6 +13,7 @@ def run_worker(checkpoint_interval: int, **loader_arguments) -> None:
     """Print one line per step, then wait for a line on standard input, which is the barrier."""
     with Loader(transform=reject_bad_row, **loader_arguments) as loader:
         wait_start_time = time.perf_counter()
+        batch = None
         for batch in loader:
             wait_seconds = time.perf_counter() - wait_start_time
             rows = [(row["uid"], zlib.crc32(row["text"].encode())) for row in batch.rows]
@@ -20,8 +21,8 @@ def run_worker(checkpoint_interval: int, **loader_arguments) -> None:
             sys.stdin.readline()
             wait_start_time = time.perf_counter()
             if (batch.step + 1) % checkpoint_interval == 0:
-                loader.save_checkpoint()
-        loader.save_checkpoint().result()
+                loader.save_checkpoint(after_batch=batch)
+        loader.save_checkpoint(after_batch=batch).result()
 
 
 def read_epoch(**loader_arguments) -> tuple[float, list[list[int]]]:

@@ -23,7 +23,7 @@ def read_epoch(transform_name: str | None, tokenizer_path: str, **arguments) -> 
             row = batch.rows[0]
             content = row.token_ids if transform_name else row["text"].encode()
             checksum = zlib.crc32(content, zlib.crc32(array("q", batch.row_ids), checksum))
-        loader.save_checkpoint().result()
+        loader.save_checkpoint(after_batch=batch).result()
     while psutil.Process().children():  # A child's counters are added once it has been reaped.
         time.sleep(0.1)
     return {

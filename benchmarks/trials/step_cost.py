@@ -81,7 +81,7 @@ def _run_loop(
         training_seconds = time.thread_time() - start_cpu_time
         if loader and step % checkpoint_interval == 0:
             call_time = time.perf_counter()
-            futures.append(loader.save_checkpoint({"step": step}))
+            futures.append(loader.save_checkpoint({"step": step}, after_batch=batch))
             seconds["save"].append(time.perf_counter() - call_time)
         call_time = time.perf_counter()
         batch = next(batches)

@@ -29,6 +29,6 @@ def transform_epoch(index_location: str, tokenizer_path: str | None, pool: dict)
                 row_count = -loader.get_metrics().prefetched_row_count
                 start_time = time.perf_counter()
         rate = row_count / (time.perf_counter() - start_time)
-        loader.save_checkpoint().result()
+        loader.save_checkpoint(after_batch=batch).result()
     bad_rows = sorted((row.row_id, row.message) for row in iterate_bad_rows(checkpoint_location))
     return {"rate": rate, "step_hashes": step_hashes, "bad_rows": bad_rows}

@@ -29,6 +29,13 @@ from exactstream.storage import Location
 from exactstream.validation import check_integer, check_number, check_optional_count
 
 _DEFAULT_OPTIONS = LoaderOptions()
+_MISSING_BATCH_MESSAGE = (
+    "after_batch is required once the loader has returned a batch, because the loop may not have "
+    "trained on every batch that it has read. Pass the last trained batch: "
+    "save_checkpoint(after_batch=batch) or state_dict(after_batch=batch). With "
+    "torch.distributed.checkpoint.save, store loader.state_dict(after_batch=batch) instead of the "
+    "loader. If no batch has been trained in this run, there is nothing new to save"
+)
 _exception_numbers = itertools.count()
 
 
@@ -83,7 +90,7 @@ class Loader:
         with Loader("web-index", global_batch_size=64, checkpoint_location="run") as loader:
             for batch in loader:
                 print(batch.step, batch.rows)
-            loader.save_checkpoint()
+                loader.save_checkpoint(after_batch=batch)
     """
 
     def __init__(
@@ -120,6 +127,8 @@ class Loader:
         self.rank, self.world_size = topology.rank, topology.world_size
         self.replica_index, self.replica_count = topology.replica_index, topology.replica_count
         self._is_stop_requested = False
+        self._last_batch_boundary: StepBoundary | None = None  # Of the last batch returned.
+        self._is_exhausted = False
         # Called before each fetch and at the close: whether it closes, and for an error or a stop.
         self._batch_end_hooks: list[Callable[[bool, bool], None]] = []
         self._earlier_exception_key = _identify_active_exception()
@@ -234,9 +243,11 @@ class Loader:
             self._state.check_implicit_resume(self._run)
         reference = self._run.boundary_references.advance_reference(self._run.delivery.boundary)
         if (entry := self._run.delivery.take_step()) is None:
+            self._is_exhausted = True
             raise StopIteration
         batch = Batch(entry.step, entry.collated, self._batch_owner, reference)
         # No call may follow: the interpreter runs signal handlers only at calls and in loops.
+        self._last_batch_boundary = batch._boundary
         self._run.delivery.boundary_before_step = None
         return batch
 
@@ -263,7 +274,9 @@ class Loader:
 
         Args:
             metadata: A JSON-serializable value. That of rank 0 is stored.
-            after_batch: The last batch to record. The default is the last one returned.
+            after_batch: The last batch that the model has trained on. Required once the loader has
+                returned a batch. After the end of the data, the final batch also records the bad,
+                dropped and skipped rows that follow it.
             commit_after: The checkpoint is committed only once that future has succeeded.
 
         Returns:
@@ -273,8 +286,8 @@ class Loader:
 
         Raises:
             ConfigurationError: The loader saves no checkpoints, `metadata` is not JSON of at most
-                1 MiB and 200 levels, `after_batch` is another loader's or precedes the previous
-                checkpoint, or a required `load_state_dict` is missing.
+                1 MiB and 200 levels, `after_batch` is missing, is another loader's or precedes the
+                previous checkpoint, or a required `load_state_dict` is missing.
         """
         boundary = self._get_boundary(after_batch)
         self._state.check_implicit_resume(self._run)
@@ -295,7 +308,8 @@ class Loader:
         `load_state_dict` is still required, no later run accepts that result.
 
         Args:
-            after_batch: The last batch to record. The default is the last one returned.
+            after_batch: As in `save_checkpoint`. For a caller that passes no arguments, such as
+                `torch.distributed.checkpoint.save`, store this method's result, not the loader.
 
         Raises:
             ConfigurationError: As in `save_checkpoint`.
@@ -399,10 +413,13 @@ class Loader:
             raise ConfigurationError("checkpoints need a checkpoint_location and read_only=False")
         self._run.delivery.check_usable()
         if after_batch is None:
+            if self._last_batch_boundary is not None:
+                raise ConfigurationError(_MISSING_BATCH_MESSAGE)
             return self._run.delivery.boundary
         if (boundary := find_boundary(after_batch, self._batch_owner)) is None:
             raise ConfigurationError(f"after_batch is not a batch of this loader: {after_batch!r}")
-        return boundary
+        is_final = self._is_exhausted and boundary is self._last_batch_boundary
+        return self._run.delivery.boundary if is_final else boundary
 
 
 _PARAMETER_NAMES = frozenset(inspect.signature(Loader).parameters)

@@ -9,6 +9,7 @@ from exactstream import Loader
 from exactstream.cli import build_parser
 from exactstream.cli.arguments import create_storage_options
 from tests.support.consume_job import ConsumeJob
+from tests.support.progress import save_progress
 
 
 @pytest.fixture
@@ -41,7 +42,7 @@ def test_plan_covers_each_batch_size_that_the_job_reaches(job, cli, schedule, ex
 def test_json_has_strings_for_numbers_that_are_not_finite(job, cli):
     index, location = job.index_locations["default"], job.checkpoint_location
     with Loader(index, global_batch_size=4, checkpoint_location=location) as loader:
-        loader.save_checkpoint([float("nan"), {"norm": float("-inf")}, 0.1])
+        save_progress(loader, [float("nan"), {"norm": float("-inf")}, 0.1])
     (checkpoint,) = cli.get_json("checkpoints", location)
     assert checkpoint["metadata"] == ["NaN", {"norm": "-Infinity"}, 0.1]
     json.loads(cli.get_text("status", location, "--json"), parse_constant=pytest.fail)

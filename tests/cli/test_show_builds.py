@@ -3,6 +3,7 @@
 from exactstream import Loader, Source, build_index
 from tests.support.jsonl_files import encode_rows, write_files
 from tests.support.loader_jobs import create_corpus
+from tests.support.progress import save_progress
 
 
 def test_row_id_refers_to_the_selected_build(tmp_path, cli):
@@ -17,7 +18,7 @@ def test_row_id_refers_to_the_selected_build(tmp_path, cli):
     first_fingerprint = add_file("m")
     with Loader({"web": Source(index)}, global_batch_size=2, checkpoint_location=job[1]) as loader:
         next(loader)
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
     add_file("z")
     assert show_name(index) == "m"
     latest_fingerprint = add_file("a")

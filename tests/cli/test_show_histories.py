@@ -21,6 +21,7 @@ from exactstream import (
 from exactstream.order import resume
 from tests.cli.test_show import get_show_arguments, read_delivered_steps, show_steps
 from tests.support.consume_job import ConsumeJob
+from tests.support.progress import save_progress
 
 
 def tokenize_row(row):
@@ -121,7 +122,7 @@ def test_erased_row_in_the_place_of_padding_is_a_candidate(job, cli):
     packing = PackingOptions(48, None, split_documents=False)
     with Loader(index, global_batch_size=8, split_count=8, packing=packing, **arguments) as loader:
         sequences = next(loader).rows
-        loader.save_checkpoint()
+        save_progress(loader)
     erased_ids = [sequence.row_ids[-1] for sequence in sequences if sequence.row_ids[1:]]
     remove_copies(index, row_ids=erased_ids)
     (step,) = cli.get_json(*get_show_arguments(job, 0), *get_data_options())
@@ -175,7 +176,7 @@ def test_only_retained_checkpoint_was_saved_directly_after_a_resume(tmp_path, cl
             for batch in islice(loader, step_count):
                 entries = zip(batch.split_ids, batch.source_names, batch.row_ids, strict=True)
                 expected_steps[batch.step] = sorted(entries)
-            loader.save_checkpoint()
+            save_progress(loader)
         assert show_steps(cli, job, f"0:{len(expected_steps)}", "--read-data") == expected_steps
 
 
@@ -253,7 +254,7 @@ def test_source_was_omitted_after_an_expired_checkpoint_of_step_0(tmp_path, cli)
             for batch in islice(loader, step_count):
                 entries = zip(batch.split_ids, batch.source_names, batch.row_ids, strict=True)
                 expected_steps[batch.step] = sorted(entries)
-            loader.save_checkpoint()
+            save_progress(loader)
     assert show_steps(cli, job, "0:3", "--read-data") == expected_steps
 
 

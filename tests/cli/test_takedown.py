@@ -25,6 +25,7 @@ from exactstream.storage.posix import PosixStore
 from exactstream.storage.s3_config import S3Settings
 from exactstream.takedown import IncompleteTakedownError
 from tests.support.marker_search import find_markers
+from tests.support.progress import save_progress
 
 FILE_ROW_COUNT = 400
 ALL_ROW_IDS = set(range(4 * FILE_ROW_COUNT))
@@ -95,7 +96,7 @@ def run_first_steps(location, checkpoint_count=2):
     with open_loader(location) as loader:
         for _ in range(checkpoint_count):
             delivered_ids += [number for batch in islice(loader, 20) for number in batch.rows]
-            loader.save_checkpoint().result()
+            save_progress(loader).result()
     return delivered_ids
 
 
@@ -137,11 +138,11 @@ def test_killed_takedown_under_load_leaves_no_marker_and_loses_no_row(location):
                 for number, batch in enumerate(loader):
                     delivered_ids += batch.rows
                     if number % 10 == 0:
-                        loader.save_checkpoint().result()
+                        save_progress(loader).result()
                     (step_barrier if number else barrier).wait()
-                loader.save_checkpoint().result()
+                save_progress(loader).result()
                 barrier.wait()
-                loader.save_checkpoint({"is_after_takedown": True}).result()
+                save_progress(loader, {"is_after_takedown": True}).result()
             return delivered_ids
 
         arguments = ["remove-copies", index, REMOVED_PATH, "--checkpoint-location", run, "--json"]
@@ -370,7 +371,7 @@ def test_show_step_before_a_takedown_gives_exact_rows_or_candidates(location, cl
     with open_loader(location, transform=tokenize_row, packing=packing, split_count=8) as loader:
         for _ in range(2):
             list(islice(loader, 6))
-            loader.save_checkpoint().result()
+            save_progress(loader).result()
     command = ["show", location / "index", "--checkpoint-location", location / "run", "--read-data"]
     command += ["--step", "0:12", "--transform", f"{__name__}:tokenize_row"]
     expected_items = [item for step in cli.get_json(*command) for item in step["items"]]

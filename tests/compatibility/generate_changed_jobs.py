@@ -34,11 +34,11 @@ def get_arguments(job_name, is_changed=True):
 def write_job(job_name):
     with Loader(**get_arguments(job_name, False), checkpoint_location=job_name) as loader:
         batches = list(islice(loader, 4))
-        checkpoint_id = loader.save_checkpoint().result().checkpoint_id
+        checkpoint_id = loader.save_checkpoint(after_batch=batches[-1]).result().checkpoint_id
     with Loader(**get_arguments(job_name), checkpoint_location=job_name) as loader:
         batches += islice(loader, 10)
         if job_name != "unsaved":
-            loader.save_checkpoint().result()
+            loader.save_checkpoint(after_batch=batches[-1]).result()
     shutil.rmtree(f"{job_name}/coordinators", ignore_errors=True)
     location = shutil.copytree(job_name, f"{job_name}-skipped")
     roll_back_to_checkpoint(location, checkpoint_id, skip_steps=SKIPPED_STEPS)

@@ -129,7 +129,9 @@ def run_job(arguments, world_size, step_count=None):
 
     def consume(loader):
         batches = list(islice(loader, step_count))
-        loader.save_checkpoint({"model": f"step-{batches[-1].step}"}).result()
+        loader.save_checkpoint(
+            {"model": f"step-{batches[-1].step}"}, after_batch=batches[-1]
+        ).result()
         return batches
 
     steps = defaultdict(list)

@@ -13,6 +13,7 @@ from exactstream.checkpoint.run_log import RunLog, RunLogSettings
 from exactstream.errors import ConfigurationError, CoordinationError, RunSupersededError
 from tests.coordination.commit_log import JOB, commit_step, create_run_log, create_state, start_run
 from tests.support.loader_jobs import create_corpus, wait_until
+from tests.support.progress import save_progress
 
 
 @pytest.fixture
@@ -32,7 +33,7 @@ def run_busy_job(arguments, max_step_count=400, **other_arguments):
     def train():
         with Loader(**arguments, **other_arguments) as loader:
             while not should_stop.is_set() and next(loader).step < max_step_count:
-                saves.append(loader.save_checkpoint())
+                saves.append(save_progress(loader))
 
     with ThreadPoolExecutor(1) as executor:
         run = executor.submit(train)

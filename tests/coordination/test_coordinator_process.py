@@ -18,6 +18,7 @@ from exactstream.storage import open_store
 from tests.coordination.test_live_runs import NO_WAIT
 from tests.coordination.worker_process import IDLE_PROGRAM
 from tests.support.loader_jobs import run_ranks, start_ranks, wait_until
+from tests.support.progress import save_progress
 from tests.support.worker_processes import is_running
 
 pytestmark = pytest.mark.timeout(120)
@@ -46,7 +47,7 @@ def loaders(arguments):
 
 
 def save_checkpoint(loaders):
-    first, second = [loader.save_checkpoint() for loader in loaders]
+    first, second = [save_progress(loader) for loader in loaders]
     assert first.result() == second.result()
     return first.result()
 
@@ -61,7 +62,7 @@ def test_resized_job_is_exact(arguments, minio_server, relay_count, monkeypatch)
             row_ids += batch.row_ids
             if batch.step % 20 == 19:
                 assert len(list_coordinators()) == 1
-                loader.save_checkpoint().result()
+                save_progress(loader).result()
         return row_ids
 
     monkeypatch.setattr(host, "choose_relay_count", lambda _: relay_count)
@@ -77,7 +78,7 @@ def test_resized_job_is_exact(arguments, minio_server, relay_count, monkeypatch)
 
 
 def test_read_only_job_resumes_and_changed_settings_raise_on_every_rank(arguments):
-    run_ranks(1, lambda loader: (next(loader), loader.save_checkpoint()), **arguments)
+    run_ranks(1, lambda loader: (next(loader), save_progress(loader)), **arguments)
     assert run_ranks(2, lambda loader: next(loader).step, **arguments, read_only=True) == [1, 1]
     for future in start_ranks(2, next, **arguments, seed=5):
         with pytest.raises(ConfigurationError, match="seed mismatch"):
@@ -89,7 +90,7 @@ def test_process_answers_a_new_launch_and_is_fenced(arguments, loaders):
         pass
     save_checkpoint(loaders)
     with Loader(**arguments, supersede=True), pytest.raises(RunSupersededError):
-        loaders[0].save_checkpoint().result()
+        save_progress(loaders[0]).result()
 
 
 def test_process_survives_preemption_signals(loaders):
@@ -115,7 +116,7 @@ def test_rank_0_coordinates_if_no_process_can_start(arguments, monkeypatch, capl
         raise OSError(errno.ENOMEM, "Cannot allocate memory")
 
     monkeypatch.setattr(network, "ChildProcess", fail_to_start)
-    checkpoints = run_ranks(2, lambda loader: loader.save_checkpoint().result(), **arguments)
+    checkpoints = run_ranks(2, lambda loader: save_progress(loader).result(), **arguments)
     assert checkpoints == 2 * list_checkpoints(arguments["checkpoint_location"])
     assert "No coordinator process started" in caplog.text
 

@@ -27,6 +27,7 @@ from tests.coordination.test_live_coordinator import encode_message
 from tests.coordination.test_unreachable_machines import reset_connection
 from tests.coordination.worker_process import IDLE_PROGRAM
 from tests.support.loader_jobs import wait_until
+from tests.support.progress import save_progress, save_state
 
 pytestmark = pytest.mark.timeout(120)
 
@@ -35,7 +36,7 @@ SHORT_HEARTBEAT_SECONDS = 0.2
 SAVING_PROGRAM = """
     with Loader(**arguments) as loader:
         next(loader)
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
 """
 
 
@@ -57,15 +58,15 @@ def start_rank_1(start_worker, proxy):
 
 @pytest.mark.parametrize("reconnect_seconds", [1, TimeoutOptions().reconnect_seconds])
 def test_reset_that_only_rank_0_sees_is_a_delay(arguments, proxy, start_rank_1, reconnect_seconds):
-    worker = start_rank_1(IDLE_PROGRAM, "loader.save_checkpoint().result()")
+    worker = start_rank_1(IDLE_PROGRAM, "save_progress(loader).result()")
     options = LoaderOptions(timeouts=TimeoutOptions(reconnect_seconds=reconnect_seconds))
     with Loader(**arguments, rank=0, options=options) as loader:
         list(islice(loader, 3))
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
         worker.wait_until_blocked()
         proxy.reset_connections("coordinator")
         worker.unblock_program()
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
     assert worker.wait() == 0
 
 
@@ -113,7 +114,7 @@ def test_worker_reconnects_to_the_host_that_answered_late(arguments, start_worke
     with Loader(**arguments, rank=1) as loader:
         list(islice(loader, 3))
         reset_connection(loader)
-        assert loader.save_checkpoint().result(40).step == 3
+        assert save_progress(loader).result(40).step == 3
 
 
 def test_rank_that_dies_while_it_reconnects_is_noticed(arguments, proxy, start_rank_1):
@@ -123,7 +124,7 @@ def test_rank_that_dies_while_it_reconnects_is_noticed(arguments, proxy, start_r
     options = LoaderOptions(timeouts=TimeoutOptions(reconnect_seconds=1))
     with Loader(**arguments, rank=0, options=options) as loader:
         list(islice(loader, 3))
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
         worker.wait_until_blocked()
         proxy.drop_data("coordinator")
         proxy.dropped_senders.add("worker")
@@ -141,7 +142,7 @@ def test_outcome_arrives_after_a_reset_while_rank_0_closes(arguments, proxy, sta
         next(loader)
         wait_until(lambda: proxy.has_received("worker", b"CursorReport"))
         proxy.drop_data("coordinator")
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
     proxy.reset_connections(*sides)
     assert worker.wait() == 0
 
@@ -156,7 +157,7 @@ def test_rank_that_missed_the_first_run_loads_its_state(
             return next(loader).step
 
     with Loader(**arguments | {"world_size": 1}) as loader:
-        state, _ = [loader.state_dict() for batch in islice(loader, 9) if batch.step in (3, 8)]
+        state, _ = [save_state(loader) for batch in islice(loader, 9) if batch.step in (3, 8)]
     if is_latest_refused:
         arguments["global_batch_size"] = {0: 16, 5: 30}
     proxy.drop_data("coordinator")
@@ -179,7 +180,7 @@ def test_closing_rank_0_serves_a_paused_rank(arguments, start_worker, monkeypatc
     program = """
         with Loader(**arguments) as loader:
             next(loader)
-            futures = [loader.save_checkpoint() for _ in range(9)]
+            futures = [save_progress(loader) for _ in range(9)]
             futures[0].result()
             wait_for_test()
             assert [future.result().step for future in futures] == [1] * 9
@@ -189,11 +190,11 @@ def test_closing_rank_0_serves_a_paused_rank(arguments, start_worker, monkeypatc
         next(loader)
         collector = loader._run._network._host.server.coordinator._collector
         wait_until(lambda: len(collector._pending) == 9)
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
         worker.wait_until_blocked()
         worker.send_signal(signal.SIGSTOP)
         for _ in range(8):
-            loader.save_checkpoint("x" * 1_000_000)
+            save_progress(loader, "x" * 1_000_000)
     time.sleep(20 * SHORT_HEARTBEAT_SECONDS)
     worker.send_signal(signal.SIGCONT)
     worker.unblock_program()
@@ -204,9 +205,9 @@ def test_coordinator_process_serves_a_paused_rank_after_close(arguments, start_w
     monkeypatch.setattr(network, "MAX_IN_PROCESS_WORKER_COUNT", 1)
     program = """
         with Loader(**arguments) as loader:
-            futures = [loader.save_checkpoint() for _ in range(8)]
+            futures = [save_progress(loader) for _ in range(8)]
             (model_save := Future()).cancel()
-            loader.save_checkpoint(commit_after=model_save).exception()  # All reports have arrived.
+            save_progress(loader, commit_after=model_save).exception()  # All reports have arrived.
             wait_for_test()
             assert [future.result().step for future in futures] == [0] * 8
     """
@@ -215,7 +216,7 @@ def test_coordinator_process_serves_a_paused_rank_after_close(arguments, start_w
         worker.wait_until_blocked()
         worker.send_signal(signal.SIGSTOP)
         for _ in range(8):
-            loader.save_checkpoint("x" * 1_000_000)
+            save_progress(loader, "x" * 1_000_000)
     worker.send_signal(signal.SIGCONT)
     worker.unblock_program()
     assert worker.wait() == 0

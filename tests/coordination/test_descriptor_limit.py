@@ -23,7 +23,7 @@ def save_checkpoint(rank):
     options = LoaderOptions(timeouts=TimeoutOptions(join_seconds=60))
     with Loader(**arguments, rank=rank, options=options) as loader:
         next(loader)
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
 
 ranks = arguments.pop("ranks")
 list(ThreadPoolExecutor(len(ranks)).map(save_checkpoint, ranks))

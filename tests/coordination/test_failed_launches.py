@@ -16,6 +16,7 @@ from exactstream.runtime.run import Run
 from exactstream.storage import open_store
 from tests.coordination import launch_worker
 from tests.support.loader_jobs import start_ranks, wait_until
+from tests.support.progress import save_progress, save_state
 
 pytestmark = pytest.mark.timeout(180)
 
@@ -126,7 +127,7 @@ def test_constructor_error_reaches_ranks_that_save_no_checkpoints(
 
 def test_rank_that_is_late_to_a_refused_launch_gets_the_cause(stored_arguments, tmp_path):
     with Loader(**stored_arguments) as loader:
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
     refused_attempt = describe_attempt(stored_arguments | {"seed": 1}, {2: 8})
     check_failure(*run_processes(tmp_path, 3, refused_attempt), "seed mismatch")
     check_success(*run_processes(tmp_path, 3, describe_attempt(stored_arguments, {0: 1})))
@@ -173,7 +174,7 @@ def test_process_that_starts_after_a_refusal_raises_only_while_the_cause_remains
     stored_arguments, tmp_path
 ):
     with Loader(**stored_arguments) as loader:
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
     with closing(open_store(stored_arguments["checkpoint_location"])) as store:
         checkpoint_names = [info.name for info in store.list_objects("")]
         arguments = stored_arguments | LATE_RANK_TIMEOUTS | {"seed": 1}
@@ -232,7 +233,7 @@ def test_failing_duplicate_of_a_rank_does_not_end_a_live_run(arguments, missing_
 
     def consume(loader):
         check_failure(*run_processes(tmp_path, 2, attempt, ranks=[loader.rank]), "missing-index")
-        return sum(len(batch.rows) for batch in loader), loader.save_checkpoint().result().step
+        return sum(len(batch.rows) for batch in loader), save_progress(loader).result().step
 
     assert [f.result() for f in start_ranks(2, consume, **arguments)] == [(ROW_COUNT / 2, 125)] * 2
 
@@ -273,7 +274,7 @@ def test_pipeline_error_before_the_start_reaches_all_ranks(arguments, monkeypatc
 @pytest.fixture
 def states(arguments):
     with Loader(**arguments) as loader:
-        return [loader.state_dict() for batch in loader if batch.step + 1 in (4, 9)]
+        return [save_state(loader) for batch in loader if batch.step + 1 in (4, 9)]
 
 
 @pytest.mark.parametrize("is_entered_first", [False, True])

@@ -46,9 +46,9 @@ def test_forked_model_writer_survives_a_signal_to_the_process_group(start_worker
 
         pool = ProcessPoolExecutor(1, multiprocessing.get_context("fork"))
         with Loader(**arguments) as loader, PreemptionMonitor(loader):
-            loader.save_checkpoint(commit_after=pool.submit(time.sleep, 0)).result()
+            save_progress(loader, commit_after=pool.submit(time.sleep, 0)).result()
             os.killpg(0, signal.SIGTERM)
-            future = loader.save_checkpoint(commit_after=pool.submit(time.sleep, 1))
+            future = save_progress(loader, commit_after=pool.submit(time.sleep, 1))
             future.result()
     """
     assert start_worker(program).wait() == 0

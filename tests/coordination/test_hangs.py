@@ -28,6 +28,7 @@ from exactstream.errors import CoordinationError
 from exactstream.runtime import run
 from tests.coordination.worker_process import IDLE_PROGRAM
 from tests.support.loader_jobs import run_ranks, start_ranks
+from tests.support.progress import save_progress
 
 pytestmark = pytest.mark.timeout(120)
 
@@ -47,7 +48,7 @@ def join_worker(arguments, start_worker):
         options = LoaderOptions(timeouts=TimeoutOptions(reconnect_seconds=1))
         loader = Loader(**arguments, rank=rank, world_size=2, epoch_count=None, options=options)
         list(islice(stack.enter_context(loader), 3))
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
         worker.wait_until_blocked()
         return loader, worker
 
@@ -71,14 +72,14 @@ def test_checkpoint_and_stop_request_do_not_wait_for_a_killed_rank(join_worker):
     worker.kill()
     worker.wait()
     loader.request_stop()
-    assert "rank 1" in str(loader.save_checkpoint().exception())
+    assert "rank 1" in str(save_progress(loader).exception())
     assert not loader.should_stop(batch)
 
 
 def test_paused_rank_is_not_taken_for_dead(join_worker):
-    loader, worker = join_worker(0, f"{IDLE_PROGRAM}    loader.save_checkpoint().result()")
+    loader, worker = join_worker(0, f"{IDLE_PROGRAM}    save_progress(loader).result()")
     worker.send_signal(signal.SIGSTOP)
-    future = loader.save_checkpoint()
+    future = save_progress(loader)
     with pytest.raises(TimeoutError):
         future.result(3)
     worker.send_signal(signal.SIGCONT)
@@ -102,8 +103,8 @@ def test_paused_rank_finishes_its_steps_after_rank_0_has_closed(join_worker):
         (0, "sys.exit(3)"),
         (1, "sys.exit(3)"),
         (0, "loader.close(); sys.exit(3)"),
-        (0, "with loader: loader.save_checkpoint(); sys.exit(3)"),
-        (1, "with loader: loader.save_checkpoint(commit_after=Future()); sys.exit(3)"),
+        (0, "with loader: save_progress(loader); sys.exit(3)"),
+        (1, "with loader: save_progress(loader, commit_after=Future()); sys.exit(3)"),
     ],
 )
 def test_rank_exits_while_the_other_is_blocked(join_worker, rank, ending):
@@ -120,7 +121,7 @@ def test_exception_is_not_held_up_by_a_pending_checkpoint(join_worker, manage_lo
     loader, _ = join_worker(1)
     with pytest.raises(Exception) as raised, manage_loader(loader):
         commit_after = Future() if awaited == "commit_after" else None
-        future = loader.save_checkpoint(commit_after=commit_after)
+        future = save_progress(loader, commit_after=commit_after)
         raise ZeroDivisionError
     assert isinstance(raised.value.__context__ or raised.value, ZeroDivisionError)
     assert isinstance(future.exception(), CheckpointError)
@@ -131,7 +132,7 @@ def test_preempted_job_that_exits_with_an_error_code_finishes_its_checkpoint(arg
     with pytest.raises(SystemExit), Loader(**arguments) as loader:
         loader.request_stop()
         assert loader.should_stop(next(loader))
-        loader.save_checkpoint(commit_after=model_save)
+        save_progress(loader, commit_after=model_save)
         threading.Timer(3 * run._ERROR_CHECKPOINT_SECONDS, model_save.set_result, [None]).start()
         raise SystemExit(1)
     assert [c.step for c in list_checkpoints(arguments["checkpoint_location"])] == [1]
@@ -166,7 +167,7 @@ def test_background_failure_reaches_the_caller(arguments, owner, name, error, mo
 
 def test_failure_to_send_a_report_fails_the_checkpoint(arguments, monkeypatch):
     monkeypatch.setattr(run.Run, "_send_report", lambda *_: 1 / 0)
-    (future,) = start_ranks(1, lambda loader: loader.save_checkpoint().result(), **arguments)
+    (future,) = start_ranks(1, lambda loader: save_progress(loader).result(), **arguments)
     assert "could not be reported: ZeroDivisionError" in str(future.exception())
 
 
@@ -174,7 +175,7 @@ def test_names_from_numpy_arrays_work(arguments):
     arguments["index_location"] = {np.str_("web"): Source(arguments["index_location"])}
 
     def consume(loader):
-        return list(next(loader).rows[0]), loader.save_checkpoint().result().step
+        return list(next(loader).rows[0]), save_progress(loader).result().step
 
     assert run_ranks(2, consume, **arguments, columns=[np.str_("id")]) == [(["id"], 1)] * 2
 
@@ -196,7 +197,7 @@ def test_slow_commit_between_refusals_resets_the_failure_count(arguments, monkey
     def save_failing_checkpoint():
         commit_after = Future()
         commit_after.cancel()
-        assert loader.save_checkpoint(commit_after=commit_after).exception()
+        assert save_progress(loader, commit_after=commit_after).exception()
 
     release = threading.Event()
     with Loader(**arguments) as loader:
@@ -205,7 +206,7 @@ def test_slow_commit_between_refusals_resets_the_failure_count(arguments, monkey
         create_object = store.create_object
         monkeypatch.setattr(store, "create_object", lambda *a: release.wait() and create_object(*a))
         save_failing_checkpoint()
-        slow_commit = loader.save_checkpoint()
+        slow_commit = save_progress(loader)
         save_failing_checkpoint()
         save_failing_checkpoint()
         next(loader)

@@ -13,7 +13,7 @@ from exactstream.runtime import run
 def save_checkpoint(model_save_seconds):
     loader, model_save = Loader(**arguments), Future()
     next(loader)
-    loader.save_checkpoint(commit_after=model_save)
+    save_progress(loader, commit_after=model_save)
     timer = threading.Timer(model_save_seconds, model_save.set_result, [None])
     timer.daemon = True
     timer.start()

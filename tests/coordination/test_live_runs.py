@@ -28,6 +28,7 @@ from exactstream.storage import open_store
 from tests.coordination.namespaces import create_unshare_command
 from tests.coordination.worker_process import IDLE_PROGRAM
 from tests.support.loader_jobs import start_ranks, wait_until
+from tests.support.progress import save_progress
 
 # A launch with these options raises as soon as it has found a live run twice.
 NO_WAIT = LoaderOptions(timeouts=TimeoutOptions(live_run_seconds=0.001))
@@ -52,7 +53,7 @@ def test_new_launch_raises_and_the_live_run_still_commits(
         for future in start_ranks(new_size, next, **arguments, options=NO_WAIT):
             with pytest.raises(CoordinationError, match=r"live run.*read_only.*supersede=True"):
                 future.result()
-        futures = [loader.save_checkpoint() for loader in loaders]
+        futures = [save_progress(loader) for loader in loaders]
         assert {future.result().step for future in futures} == {1}
 
 
@@ -64,11 +65,11 @@ def test_new_launch_resumes_from_the_last_checkpoint_of_the_run_that_it_awaited(
         arguments["checkpoint_location"] = request.getfixturevalue("bucket").url
     with Loader(**arguments) as old:
         next(old)
-        old.save_checkpoint().result()
+        save_progress(old).result()
         new = Loader(**arguments)
         wait_until(lambda: "Waiting up to 180 s for the live run" in caplog.text)
         list(islice(old, 4))
-        old.save_checkpoint()
+        save_progress(old)
         expected_row_ids = next(old).row_ids
     with new:
         assert (new.resumed_checkpoint.step, next(new).row_ids) == (5, expected_row_ids)
@@ -87,7 +88,7 @@ def test_live_run_is_found_at_its_second_host(arguments, is_first_host_silent, m
         assert request_run_status(store).run_number == old.run_number
         (future,) = start_ranks(1, next, **arguments, options=NO_WAIT)
         assert "live run" in str(future.exception())
-        assert old.save_checkpoint().result().step == 0
+        assert save_progress(old).result().step == 0
 
 
 @pytest.mark.parametrize("world_size", [1, 2])
@@ -110,7 +111,7 @@ def test_live_run_belongs_to_a_link_to_its_location_but_not_to_a_copy(
         options = LoaderOptions(timeouts=TimeoutOptions(live_run_seconds=30))
         assert launch_at("copy", options).result().step == 1
         assert "live run" in str(launch_at("link", NO_WAIT).exception())
-        assert old.save_checkpoint().result().step == 1
+        assert save_progress(old).result().step == 1
 
 
 def test_status_of_a_copy_at_the_path_of_the_original_has_no_live_run(
@@ -136,13 +137,13 @@ def test_status_of_a_copy_at_the_path_of_the_original_has_no_live_run(
 def test_live_run_can_be_ended_on_purpose(arguments, means):
     with Loader(**arguments) as old:
         next(old)
-        checkpoint = old.save_checkpoint().result()
+        checkpoint = save_progress(old).result()
         if means == "rollback":
             roll_back_to_checkpoint(arguments["checkpoint_location"], checkpoint.checkpoint_id)
         with Loader(**arguments, supersede=means == "supersede", options=NO_WAIT) as new:
             assert next(new).step == 1
             with pytest.raises(RunSupersededError):
-                old.save_checkpoint().result()
+                save_progress(old).result()
 
 
 @pytest.mark.parametrize("rank", [0, 1])

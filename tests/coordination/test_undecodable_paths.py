@@ -7,6 +7,7 @@ from exactstream import Loader, LoaderOptions, TimeoutOptions
 from exactstream.coordination.transport.live_runs import request_run_status
 from exactstream.storage import open_store
 from tests.support.loader_jobs import start_ranks
+from tests.support.progress import save_progress
 
 LATIN_1_NAME = os.fsdecode("größe".encode("latin-1"))
 
@@ -24,4 +25,4 @@ def test_live_run_answers_status_and_new_launches(arguments, tmp_path):
         options = LoaderOptions(timeouts=TimeoutOptions(live_run_seconds=6))  # Over one heartbeat.
         (future,) = start_ranks(1, next, **arguments, options=options)
         assert "did not end within live_run_seconds" in str(future.exception())
-        assert loader.save_checkpoint().result().step == 0
+        assert save_progress(loader).result().step == 0

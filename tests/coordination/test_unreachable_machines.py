@@ -24,6 +24,7 @@ from exactstream.errors import CoordinationError
 from tests.coordination.namespaces import create_unshare_command
 from tests.coordination.worker_process import IDLE_PROGRAM
 from tests.support.loader_jobs import wait_until
+from tests.support.progress import save_progress
 
 pytestmark = pytest.mark.timeout(120)
 
@@ -34,7 +35,7 @@ PAUSE_SECONDS = 6  # It exceeds the sum of the shortened timeouts.
 def job(arguments, start_worker, rank, monkeypatch):
     """A loader of `rank`, and the other rank's process, which is paused after a second report."""
     program = "    import socket; socket.SOMAXCONN = 1" + IDLE_PROGRAM.replace(
-        "wait_for_test()", "future = loader.save_checkpoint(); wait_for_test(); future.result()"
+        "wait_for_test()", "future = save_progress(loader); wait_for_test(); future.result()"
     )
     monkeypatch.setattr(close_reasons, "UNREACHABLE_SECONDS", 2)
     monkeypatch.setattr(channel, "_MAX_HEARTBEAT_SECONDS", 0.2)
@@ -42,7 +43,7 @@ def job(arguments, start_worker, rank, monkeypatch):
     options = LoaderOptions(timeouts=TimeoutOptions(reconnect_seconds=1))
     with Loader(**arguments, rank=rank, world_size=2, epoch_count=None, options=options) as loader:
         list(islice(loader, 3))
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
         worker.wait_until_blocked()
         if rank == 0:
             wait_until(lambda: loader._run._network._host.server.coordinator._collector._pending)
@@ -108,13 +109,13 @@ def test_paused_rank_0_with_a_full_backlog_is_not_unreachable(job, is_reset):
         for _ in range(200):
             stack.enter_context(socket.create_connection(("127.0.0.1", entry.address.port), 0.5))
     resume_worker(worker)
-    assert loader.save_checkpoint().result().step == 3
+    assert save_progress(loader).result().step == 3
 
 
 @pytest.mark.parametrize("rank", [0])
 def test_paused_worker_with_a_full_receive_window_is_not_unreachable(job):
     loader, worker = job
-    loader.save_checkpoint("x" * 1_000_000).result()
+    save_progress(loader, "x" * 1_000_000).result()
     member = loader._run._network._host.server.coordinator.membership.members[1]
     get_option = member.channel.connection._transport.get_extra_info("socket").getsockopt
     assert not get_option(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT)
@@ -157,7 +158,7 @@ def test_firewall_that_refuses_new_connections_only_delays_the_run(job, monkeypa
     wait_until(lambda: len(attempts) > 1, 60)
     worker.send_signal(signal.SIGCONT)
     worker.unblock_program()
-    assert loader.save_checkpoint().result().step == 3
+    assert save_progress(loader).result().step == 3
 
 
 @pytest.mark.xfail(strict=True, raises=CoordinationError, reason="an exit gives the same packets")

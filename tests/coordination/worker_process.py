@@ -5,20 +5,23 @@ import signal
 import subprocess
 import sys
 from contextlib import suppress
+from pathlib import Path
 from textwrap import dedent
 
 # Takes three steps, saves a checkpoint, and then stays as if blocked in a collective operation.
 IDLE_PROGRAM = """
     loader = Loader(**arguments)
     list(islice(loader, 3))
-    loader.save_checkpoint().result()
+    save_progress(loader).result()
     wait_for_test()
 """
-_PRELUDE = """
+_PRELUDE = f"""
 import os, sys
 from concurrent.futures import Future
 from itertools import islice
 from exactstream import Loader
+sys.path.append({str(Path(__file__).parents[2])!r})
+from tests.support.progress import save_progress
 
 def wait_for_test():
     print("waiting", flush=True)

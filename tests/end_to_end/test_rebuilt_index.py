@@ -16,6 +16,7 @@ from tests.compatibility import jobs
 from tests.index.test_remote import upload_files
 from tests.support.jsonl_files import compress_zstd, encode_rows, generate_rows, write_files
 from tests.support.loader_jobs import run_ranks
+from tests.support.progress import save_progress
 
 ROWS = generate_rows(400)
 CONTENTS = {
@@ -30,7 +31,7 @@ def consume_steps(directory, world_size, step_count=None, job_name="job"):
 
     def consume_batches(loader):
         steps = [[row["id"] for row in batch.rows] for batch in islice(loader, step_count)]
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
         return steps
 
     arguments = {"global_batch_size": 12, "checkpoint_location": directory / job_name}
@@ -124,7 +125,7 @@ def test_only_a_resume_on_a_replaced_index_reads_a_second_root(tmp_path, bucket,
         fault_proxy.clear_requests()
         with Loader(index_location, global_batch_size=12, checkpoint_location=tmp_path) as loader:
             next(loader)
-            loader.save_checkpoint().result()
+            save_progress(loader).result()
         names = {request.path.rpartition("/")[2] for request in fault_proxy.get_requests()}
         return names & {"exactstream-index", "root"}
 
@@ -144,7 +145,7 @@ def test_skip_keeps_the_steps_of_an_added_source_whose_copy_option_changes(tmp_p
         sources = {name: Source(tmp_path / "index", allow_repeated_rows=True)}
         arguments = {"global_batch_size": 8, "split_count": 2, "checkpoint_location": location}
         with Loader(sources, **arguments) as loader:
-            checkpoint = loader.resumed_checkpoint or loader.save_checkpoint().result()
+            checkpoint = loader.resumed_checkpoint or save_progress(loader).result()
             return checkpoint, [batch.row_ids for batch in loader]
 
     location, locations = tmp_path / "job", (tmp_path / "data", tmp_path / "index")

@@ -15,6 +15,7 @@ from tests.histories.arguments import format_schedule, get_value
 from tests.histories.corpus import MAX_TOKEN_COUNT, SEPARATOR_TOKEN_ID, tokenize_row
 from tests.histories.indexes import Corpora
 from tests.support.loader_jobs import run_ranks
+from tests.support.progress import save_progress
 
 # A hang becomes an exception.
 TIMEOUTS = TimeoutOptions(join_seconds=90, checkpoint_seconds=90, peer_seconds=90)
@@ -245,7 +246,7 @@ def consume_steps(step_count, save_counts, loader):
     batches, futures = {}, []
     while True:
         if len(batches) in save_counts:
-            futures.append(loader.save_checkpoint())
+            futures.append(save_progress(loader))
         if len(batches) == step_count or (batch := next(loader, None)) is None:
             checkpoints = [future.result() for future in futures]
             return RankResult(batches, checkpoints, len(batches) != step_count)

@@ -9,6 +9,7 @@ from exactstream import Loader, Source, remove_copies
 from exactstream.errors import ConfigurationError, DataError
 from exactstream.index import open_index
 from tests.index.test_row_keys import write_rows
+from tests.support.progress import save_progress
 from tests.support.rebuilds import build_and_confirm, rebuild_index
 
 ROW_COUNT = 300
@@ -62,7 +63,7 @@ def read_row_ids(source_name="all", checkpoint_location=None, **options):
     with Loader(sources, global_batch_size=512, checkpoint_location=checkpoint_location) as loader:
         row_ids = {row_id for batch in loader for row_id in batch.row_ids}
         if checkpoint_location:
-            loader.save_checkpoint().result()
+            save_progress(loader).result()
     return row_ids
 
 

@@ -25,6 +25,7 @@ from exactstream.index.file_table import IndexedFile
 from exactstream.index.shuffled import buckets, groups, writer
 from exactstream.index.subsets import compute_subset_chunks, select_subset
 from exactstream.order.row_ranges import RowRanges
+from tests.support.progress import save_progress
 
 
 def write_files(directory, numbers):
@@ -46,7 +47,7 @@ def read_keys(source, **arguments):
     with Loader(source, global_batch_size=64, **arguments) as loader:
         pairs = [pair for batch in loader for pair in zip(batch.row_ids, batch.rows, strict=True)]
         if "checkpoint_location" in arguments:
-            loader.save_checkpoint()
+            save_progress(loader)
     return [(row_id, tuple(row["key"])) for row_id, row in pairs]
 
 
@@ -155,7 +156,7 @@ def test_values_that_messagepack_cannot_hold_are_unchanged(tmp_path):
             index, global_batch_size=16, shuffle=False, columns=["value"], checkpoint_location=run
         ) as loader:
             rows = repr(next(loader).rows)
-            loader.save_checkpoint()
+            save_progress(loader)
         results.append((rows, sorted(map(repr, iterate_bad_rows(run)))))
     assert results[0] == results[1]
     assert len(results[0][1]) == 3
@@ -230,7 +231,7 @@ def test_a_copy_keeps_the_sidecars_of_an_earlier_build(tmp_path):
     job = {"global_batch_size": 64, "checkpoint_location": tmp_path / "run"}
     with Loader(tmp_path / "index", **job) as loader:
         counts = Counter(tuple(row["key"]) for row in next(loader).rows)
-        loader.save_checkpoint()
+        save_progress(loader)
     assert not list_copy_objects(tmp_path)
     build_copy(tmp_path, always_copy=False, block_bytes=256, pattern="*.zst")
     assert list_copy_objects(tmp_path)

@@ -30,6 +30,7 @@ from exactstream.index.shuffled import groups
 from exactstream.storage import open_store
 from exactstream.storage.posix import PosixStore
 from tests.support.marker_search import find_markers
+from tests.support.progress import save_progress
 
 ROW_COUNT = 300  # Per file.
 PATH = "b.jsonl.zst"
@@ -98,7 +99,7 @@ def test_job_that_excludes_the_file_runs_and_resumes_through_a_takedown(corpus, 
     assert corpus.find_markers() == "abc"
     with corpus.open_loader(checkpoint_location=tmp_path / "run", prefetch_rows=16) as loader:
         steps = [(batch.row_ids, batch.rows) for batch in islice(loader, 5)]
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
         assert len(names := corpus.remove_copies(PATH)) == 3
         assert steps + [(batch.row_ids, batch.rows) for batch in loader] == expected_steps
     assert corpus.find_markers() == "ac"

@@ -25,7 +25,7 @@ with PreemptionMonitor(loader) as monitor, loader:
         os.write(1, json.dumps(record).encode() + b"\n")
         if monitor.should_stop(batch):
             break
-    loader.save_checkpoint()
+    loader.save_checkpoint(after_batch=batch)
     # These steps exceed the prefetch, so the same child must still be transforming rows.
     assert {child_id for batch in islice(loader, 40) for child_id in batch.rows} == child_ids
     assert [os.getpgid(child_id) for child_id in child_ids - {os.getpid()}] == [*child_ids]

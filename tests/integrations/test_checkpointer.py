@@ -20,6 +20,7 @@ from exactstream.integrations.distributed_checkpoint import DistributedCheckpoin
 from exactstream.storage import open_store
 from tests.integrations.jobs import run_workers
 from tests.support.minio import find_free_port
+from tests.support.progress import save_progress
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
@@ -167,7 +168,7 @@ def test_model_checkpoint_in_the_layout_of_release_0_1(create_loader, tmp_path):
         model, optimizer = get_state_dict(expected.model, expected.optimizers[0])
         state = {"model": model, "optimizer": optimizer, "extra/scheduler": expected.scheduler}
         distributed_checkpoint.save(state, checkpoint_id=tmp_path / "model/00000003-1-1")
-        loader.save_checkpoint({"model_checkpoint": "00000003-1-1"})
+        save_progress(loader, {"model_checkpoint": "00000003-1-1"})
         expected_weights = expected.run_steps(loader)
     with create_loader() as loader:
         resumed.run_steps(loader, resumed.create_checkpointer(loader, tmp_path))

@@ -14,6 +14,7 @@ from exactstream.integrations.distributed_checkpoint import DistributedCheckpoin
 from tests.integrations import state_jobs
 from tests.integrations.jobs import run_workers
 from tests.integrations.state_jobs import StateJob, Values, describe_value
+from tests.support.progress import save_progress
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
@@ -232,7 +233,7 @@ def test_flattened_checkpoint_of_version_3_is_restored(small_corpus, tmp_path, c
         state = {"model": job.model.state_dict(), "optimizer": {"state": states}}
         state |= {f"extra/{name}": value for name, value in job.extra_state.items()}
         distributed_checkpoint.save(state, checkpoint_id=tmp_path / "model/00000002-1-1")
-        loader.save_checkpoint({"model_checkpoint": "00000002-1-1"})
+        save_progress(loader, {"model_checkpoint": "00000002-1-1"})
     resumed_job = create_job()
     resumed_job.extra_state["counts"] = counts = Values()
     with pytest.raises(ConfigurationError, match="Add the keys to the object"):

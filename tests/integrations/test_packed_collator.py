@@ -13,6 +13,7 @@ from exactstream import Loader, PackedCollator, PackedSequence, PackingOptions
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.fixed_microbatches import MicrobatchReader
 from tests.support.loader_jobs import create_corpus, run_ranks
+from tests.support.progress import save_progress
 
 SEQUENCE = PackedSequence(np.array([1, 2, 3, 4, 5, 0], np.int32), [0, 3, 5], [8, 9], [0, 0], 1)
 
@@ -82,7 +83,7 @@ def test_shifted_labels_are_those_of_unpacked_rows(
         for batch in islice(loader, step_count):
             if arrays := batch.collated:
                 targets += zip(arrays["input_ids"].flat, arrays["labels"].flat, strict=True)
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
         return targets
 
     run_job = partial(

@@ -12,6 +12,7 @@ from exactstream.coordination.messages import RunSettings
 from exactstream.coordination.stopping import StopCollector
 from exactstream.errors import ConfigurationError
 from tests.integrations.jobs import Job, run_ranks
+from tests.support.progress import save_progress
 
 WORKER_SCRIPT = Path(__file__).with_name("preempted_worker.py")
 
@@ -38,7 +39,7 @@ def test_workers_in_lock_step_agree(small_corpus, tmp_path, requesting_workers):
             if batch.step == 5 and worker in requesting_workers:
                 loader.request_stop()
             if loader.should_stop(batch):
-                return loader.save_checkpoint().result().step
+                return save_progress(loader).result().step
 
     steps = run_ranks(small_corpus, tmp_path, 2, consume, replica_count=2, epoch_count=None)
     assert len(set(steps)) == 1

@@ -6,6 +6,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from exactstream import Loader, LoaderMetrics
 from exactstream.integrations.prometheus import LoaderCollector
+from tests.support.progress import save_progress
 
 
 def scrape_metrics(port):
@@ -33,7 +34,7 @@ def test_scrapes_follow_the_loader(small_corpus, tmp_path, request):
         assert values["rows_total"] == 0
         assert "last_checkpoint_seconds" not in values
         list(loader)
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
         values = scrape_metrics(server.server_port)
     assert len(values) == len(fields(LoaderMetrics)) - 2  # It neither packs tokens nor stalls.
     expected = {"step": 4, "rows_total": 49, "bad_rows_total": 1, "saved_checkpoints_total": 1}

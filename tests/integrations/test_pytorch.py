@@ -22,6 +22,7 @@ from exactstream.errors import ConfigurationError
 from exactstream.integrations.distributed_checkpoint import DistributedCheckpointer
 from exactstream.integrations.pytorch import get_mesh_position, pin_results
 from exactstream.runtime.process_group import find_process_group_rendezvous
+from tests.support.progress import save_progress, save_state
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
 
@@ -91,7 +92,7 @@ def test_checkpointer_refuses_a_loader_that_is_ahead_of_the_model(create_loader,
         next(loader)
         with pytest.raises(ConfigurationError, match="before the first batch"):
             Training(loader, tmp_path / "model")
-        loader.save_checkpoint()
+        save_progress(loader)
     with create_loader() as loader, pytest.raises(ConfigurationError, match="names no model"):
         Training(loader, tmp_path / "model")
 
@@ -102,7 +103,8 @@ def test_loader_as_a_stateful_object(create_loader, tmp_path):
         for batch in loader:
             batches.append(batch.row_ids)
             path = tmp_path / f"step-{batch.step + 1}"
-            distributed_checkpoint.async_save({"loader": loader}, checkpoint_id=path).result()
+            state = loader.state_dict(after_batch=batch)
+            distributed_checkpoint.async_save({"loader": state}, checkpoint_id=path).result()
     for step in (7, 2, 5):
         with create_loader() as loader:
             distributed_checkpoint.load({"loader": loader}, checkpoint_id=tmp_path / f"step-{step}")
@@ -119,7 +121,7 @@ def test_loader_as_a_stateful_object(create_loader, tmp_path):
 def test_state_whose_model_was_never_saved_is_not_resumed_implicitly(create_loader):
     with create_loader() as loader:
         next(loader)
-        loader.state_dict()
+        save_state(loader)
     with create_loader() as loader:
         with pytest.raises(ConfigurationError, match="call load_state_dict"):
             next(loader)
@@ -130,7 +132,7 @@ def test_state_whose_model_was_never_saved_is_not_resumed_implicitly(create_load
 def test_changed_transform_version_is_refused(create_loader):
     with create_loader(transform_version="tokenizer-1") as loader:
         next(loader)
-        loader.save_checkpoint()
+        save_progress(loader)
     with (
         pytest.raises(ConfigurationError, match=r"transform_version.*tokenizer-1.*tokenizer-2"),
         create_loader(transform_version="tokenizer-2"),

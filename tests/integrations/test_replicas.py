@@ -2,6 +2,7 @@ from concurrent.futures import Future
 
 from exactstream import list_checkpoints
 from tests.integrations.jobs import run_ranks
+from tests.support.progress import save_progress
 
 
 def test_failed_model_save_of_one_replica_refuses_the_checkpoint(small_corpus, tmp_path):
@@ -12,7 +13,7 @@ def test_failed_model_save_of_one_replica_refuses_the_checkpoint(small_corpus, t
             model_save.set_exception(OSError("disk full"))
         else:
             model_save.set_result(None)
-        return str(loader.save_checkpoint(commit_after=model_save).exception())
+        return str(save_progress(loader, commit_after=model_save).exception())
 
     for message in run_ranks(small_corpus, tmp_path, 3, consume, replica_count=2):
         assert "rank 2 (replica 1)" in message

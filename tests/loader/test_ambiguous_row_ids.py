@@ -15,6 +15,7 @@ from exactstream import (
 from exactstream.errors import ConfigurationError
 from exactstream.runtime.corpora import _Corpus
 from tests.support.loader_jobs import create_corpus
+from tests.support.progress import save_progress
 
 ALL_IDS = frozenset(range(-2, 90))
 
@@ -73,7 +74,7 @@ def test_row_ids_of_a_launch_that_ended_before_load_state_dict(arguments, index,
     compiled_list = rebuild_index(index)
     with open_loader([50]) as loader:
         if has_saved:
-            loader.save_checkpoint()
+            save_progress(loader)
     if has_saved:  # That launch has continued the earlier build, so its IDs belong there.
         assert list_omitted_ids([50]) == {50}
     else:

@@ -19,6 +19,7 @@ import pytest
 from exactstream import Loader, LoaderOptions, TransformFactory, TransformOptions, list_checkpoints
 from exactstream.errors import ExactStreamError, TransformError
 from tests.support.loader_jobs import create_corpus, wait_until
+from tests.support.progress import save_progress
 from tests.support.worker_processes import is_running
 
 
@@ -52,7 +53,7 @@ def test_every_queued_step_can_be_saved_during_a_blocked_call(arguments, tmp_pat
             step = next(
                 b.step + 1 for b in it if time.sleep(0.02) or is_next_step_blocked(b.step + 1)
             )
-            assert it.save_checkpoint().result(30).step == step
+            assert save_progress(it).result(30).step == step
         finally:
             (tmp_path / "released").touch()
 
@@ -86,7 +87,7 @@ def test_a_checkpoint_waits_only_for_the_confirmation_of_its_bad_rows(
             list(islice(loader, step_count))
             rank_1_has_steps.set()
             wait_until((tmp_path / "blocked").exists)
-            future = loader.save_checkpoint()
+            future = save_progress(loader)
             with suppress(TimeoutError):
                 future.result(2 if must_wait else 30)
             has_waited = not future.done()
@@ -119,7 +120,7 @@ def test_a_checkpoint_waits_for_a_later_confirmation_of_the_same_rank(arguments,
             list(islice(loader, 58))
             rank_1_has_steps.set()
             wait_until((tmp_path / "blocked").exists)
-            future = loader.save_checkpoint()
+            future = save_progress(loader)
             with suppress(TimeoutError):
                 future.result(2)
             (tmp_path / "released").touch()

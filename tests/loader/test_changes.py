@@ -19,6 +19,7 @@ from exactstream.index import open_index
 from exactstream.replay import StepReplayer
 from exactstream.storage import open_store
 from tests.support.loader_jobs import create_corpus, run_ranks
+from tests.support.progress import save_progress
 
 
 def run_steps(index_location, world_size=1, step_count=None, **arguments):
@@ -26,7 +27,7 @@ def run_steps(index_location, world_size=1, step_count=None, **arguments):
 
     def consume(loader):
         batches = list(islice(loader, step_count))
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
         return batches
 
     return list(zip(*run_ranks(world_size, consume, index_location, **arguments), strict=True))
@@ -117,7 +118,7 @@ def test_replay_follows_schedules_between_any_two_checkpoints(tmp_path, monkeypa
         with Loader(sources, global_batch_size={0: 4, 3: 10}, **arguments) as loader:
             for batch in loader:
                 expected.append(list_rows([batch]))
-                loader.save_checkpoint().result()
+                save_progress(loader).result()
     with (
         closing(open_store(tmp_path / "run")) as store,
         open_index(code) as code_index,
@@ -234,7 +235,7 @@ def read_sources_by_step(sources, world_size, step_counts, **arguments):
 
     def consume_steps(loader):
         batches = list(islice(loader, step_count))
-        loader.save_checkpoint()
+        save_progress(loader)
         return batches
 
     steps = {}

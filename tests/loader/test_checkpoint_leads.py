@@ -10,6 +10,7 @@ import pytest
 from exactstream import Loader, LoaderOptions, TimeoutOptions, TransformOptions, list_checkpoints
 from exactstream.errors import ConfigurationError, CoordinationError, StorageError
 from tests.support.loader_jobs import start_ranks
+from tests.support.progress import save_progress, save_state
 
 PROGRAM = """
 import gc, sys, threading, time
@@ -41,9 +42,9 @@ def test_exit_waits_for_the_callback_of_a_garbage_collected_loader(arguments):
 def test_metadata_that_a_resume_may_fail_to_decode_is_refused(arguments):
     metadata = json.loads('{"a": [' * 100 + "]}" * 100)
     with Loader(**arguments) as loader:
-        loader.save_checkpoint(metadata).result()
+        save_progress(loader, metadata).result()
         with pytest.raises(ConfigurationError, match="at most 200 levels"):
-            loader.save_checkpoint([metadata])
+            save_progress(loader, [metadata])
     with Loader(**arguments) as loader:
         assert loader.resumed_checkpoint.metadata == metadata
 
@@ -51,12 +52,12 @@ def test_metadata_that_a_resume_may_fail_to_decode_is_refused(arguments):
 def load_different_states(arguments, restarting_rank):
     """Return the error of the rank that loads an earlier state, beside one with the latest."""
     with Loader(**arguments) as loader:
-        states = [next(loader) and loader.state_dict() for _ in range(2)]
+        states = [next(loader) and save_state(loader) for _ in range(2)]
 
     def save_step(loader):
         loader.load_state_dict(states[loader.rank != restarting_rank])
         next(loader)
-        loader.state_dict()
+        save_state(loader)
 
     options = LoaderOptions(timeouts=TimeoutOptions(join_seconds=5, launch_error_seconds=1))
     futures = start_ranks(2, save_step, **arguments, options=options)
@@ -76,7 +77,7 @@ def test_ranks_with_different_states_fail_before_join_seconds(arguments):
 
 def test_read_only_rank_with_another_state_fails_before_join_seconds(arguments):
     with Loader(**arguments) as loader:
-        states = [next(loader) and loader.state_dict() for _ in range(2)]
+        states = [next(loader) and save_state(loader) for _ in range(2)]
     options = LoaderOptions(timeouts=TimeoutOptions(join_seconds=10))
     arguments |= {"world_size": 2, "read_only": True, "options": options}
     with Loader(**arguments, rank=0) as first, Loader(**arguments, rank=1) as second:
@@ -92,7 +93,7 @@ def test_read_only_rank_0_with_another_state_fails_before_peer_seconds(arguments
         list(loader)
 
     with Loader(**arguments) as loader:
-        states = [next(loader) and loader.state_dict() for _ in range(2)]
+        states = [next(loader) and save_state(loader) for _ in range(2)]
     options = LoaderOptions(timeouts=TimeoutOptions(peer_seconds=3, launch_error_seconds=1))
     futures = start_ranks(2, take_batches, **arguments, read_only=True, options=options)
     assert "with the same state" in str(futures[0].exception())

@@ -19,11 +19,12 @@ from exactstream import (
 )
 from exactstream.errors import ConfigurationError
 from tests.support.loader_jobs import create_corpus, run_ranks
+from tests.support.progress import save_progress, save_state
 
 
 def save_every_step(arguments, step_count=None):
     with Loader(**arguments) as loader:
-        return [(b.row_ids, loader.save_checkpoint().result()) for b in islice(loader, step_count)]
+        return [(b.row_ids, save_progress(loader).result()) for b in islice(loader, step_count)]
 
 
 def create_failed_future():
@@ -40,7 +41,7 @@ def test_all_ranks_get_the_same_checkpoint_with_the_metadata_of_rank_0(arguments
     def consume(loader):
         assert loader.resumed_checkpoint is None
         next(loader)
-        return loader.save_checkpoint({"rank": loader.rank}).result()
+        return save_progress(loader, {"rank": loader.rank}).result()
 
     saved = run_ranks(3, consume, **arguments)
     assert (saved[0].step, saved[0].epoch, saved[0].metadata) == (1, 0, {"rank": 0})
@@ -52,7 +53,7 @@ def test_all_ranks_get_the_same_checkpoint_with_the_metadata_of_rank_0(arguments
 def test_a_save_blocks_while_16_checkpoints_are_pending(arguments, oldest_fails):
     def save_next_step(**options):
         next(loader)
-        return loader.save_checkpoint(**options)
+        return save_progress(loader, **options)
 
     with Loader(**arguments) as loader, ThreadPoolExecutor(1) as executor:
         futures = [save_next_step(commit_after=(dependency := Future()))]
@@ -80,13 +81,11 @@ def test_after_batch_excludes_the_batches_read_ahead(arguments):
 def test_a_refused_checkpoint_names_the_rank_and_loses_no_bad_row(arguments):
     def consume(loader):
         list(islice(loader, 30))
-        future = loader.save_checkpoint(
-            commit_after=create_failed_future() if loader.rank else None
-        )
+        future = save_progress(loader, commit_after=create_failed_future() if loader.rank else None)
         with pytest.raises(CheckpointError, match=r"rank 1: .*the model's disk is full"):
             future.result()
         list(loader)
-        loader.save_checkpoint()
+        save_progress(loader)
 
     run_ranks(2, consume, **arguments)
     assert [c.step for c in list_checkpoints(arguments["checkpoint_location"])] == [37]
@@ -100,7 +99,7 @@ def test_a_silent_rank_is_named_after_the_timeout(arguments):
         next(loader)
         if loader.rank == 1:
             is_refused.wait(120)
-        error = loader.save_checkpoint().exception()
+        error = save_progress(loader).exception()
         is_refused.set()
         return str(error)
 
@@ -114,25 +113,25 @@ def test_three_refusals_in_a_row_raise(arguments):
     with Loader(**arguments) as loader:
         for _ in range(3):
             next(loader)
-            assert loader.save_checkpoint(commit_after=create_failed_future()).exception()
+            assert save_progress(loader, commit_after=create_failed_future()).exception()
         with pytest.raises(CheckpointError, match="3 checkpoints in a row"):
             next(loader)
 
 
 def test_closing_raises_an_unobserved_refusal(arguments):
     with pytest.raises(CheckpointError, match="refused"), Loader(**arguments) as loader:
-        loader.save_checkpoint(commit_after=create_failed_future())
+        save_progress(loader, commit_after=create_failed_future())
 
 
 def test_a_new_run_fences_the_old_one_but_a_read_only_loader_does_not(arguments):
     with Loader(**arguments) as old:
         next(old)
-        old.save_checkpoint().result()
+        save_progress(old).result()
         with Loader(**arguments, read_only=True) as reader:
             assert next(reader).row_ids == next(old).row_ids
-        old.save_checkpoint().result()
+        save_progress(old).result()
         with Loader(**arguments, supersede=True), pytest.raises(RunSupersededError):
-            old.save_checkpoint().result()
+            save_progress(old).result()
     assert [c.step for c in list_checkpoints(arguments["checkpoint_location"])] == [1, 2]
 
 
@@ -166,10 +165,10 @@ def test_retention_deletes_checkpoints_but_not_their_bad_rows(arguments):
 )
 def test_changed_settings_are_refused_without_fencing_the_live_run(arguments, change, message):
     with Loader(**arguments) as live:
-        live.save_checkpoint().result()
+        save_progress(live).result()
         with pytest.raises(ConfigurationError, match=message):
             run_ranks(2, list, **arguments, **change)
-        assert live.save_checkpoint().result().step == 0
+        assert save_progress(live).result().step == 0
 
 
 def test_a_moved_corpus_resumes_and_a_changed_one_is_refused_by_file_name(arguments, tmp_path):
@@ -186,7 +185,7 @@ def test_a_moved_corpus_resumes_and_a_changed_one_is_refused_by_file_name(argume
 
 def test_load_state_dict_selects_an_older_checkpoint(arguments):
     def save_states(loader):
-        return [loader.state_dict(), *(loader.state_dict() for _ in islice(loader, 3))]
+        return [save_state(loader), *(save_state(loader) for _ in islice(loader, 3))]
 
     states, other_states = run_ranks(2, save_states, **arguments)
     assert states == other_states
@@ -221,7 +220,7 @@ def test_sources_can_be_added_paused_and_brought_back(arguments, tmp_path):
         with Loader(**{**arguments, "index_location": sources}) as loader:
             for batch in islice(loader, step_count):
                 delivered += zip(batch.source_names, batch.row_ids, strict=True)
-            loader.save_checkpoint()
+            save_progress(loader)
     expected = [("added", i) for i in range(100)] + [("default", i) for i in range(600) if i % 50]
     assert sorted(delivered) == expected
     with pytest.raises(ConfigurationError, match="keep that name"):
@@ -233,10 +232,10 @@ def test_retention_keeps_the_state_of_the_last_complete_model(arguments, retaine
     options = LoaderOptions(retained_checkpoint_count=retained_count)
     with Loader(**arguments, options=options) as loader:
         next(loader)
-        model_state = loader.state_dict()
+        model_state = save_state(loader)
     for _ in range(4):
         with Loader(**arguments, options=options) as loader:
             loader.load_state_dict(model_state)
             assert next(loader).step == 1
-            loader.state_dict()  # The job ends before it has written the model with this state.
+            save_state(loader)  # The job ends before it has written the model with this state.
     assert len(list_checkpoints(arguments["checkpoint_location"])) == retained_count + 1

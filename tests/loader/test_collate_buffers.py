@@ -19,6 +19,7 @@ import pytest
 from exactstream import Loader, MicrobatchCollator, TransformFactory, roll_back_to_checkpoint
 from exactstream.errors import TransformError
 from tests.support.loader_jobs import create_corpus, wait_until
+from tests.support.progress import save_progress, save_state
 
 torch = pytest.importorskip("torch")
 
@@ -228,7 +229,7 @@ def test_two_loaders_may_wait_for_the_buffer_of_one_pool(arguments, declare):
 def test_skipped_steps_do_not_overwrite_the_batch_before_them(arguments, tmp_path):
     buffer, arguments = [0] * 8, arguments | {"checkpoint_location": tmp_path}
     with Loader(**arguments) as loader:
-        checkpoint = loader.save_checkpoint().result()
+        checkpoint = save_progress(loader).result()
     roll_back_to_checkpoint(tmp_path, checkpoint.checkpoint_id, skip_steps=range(3, 6))
     for _ in range(2):  # Only the first run replays the skip.
         with Loader(**arguments, collate=lambda rows: fill_buffer(buffer, rows)) as loader:
@@ -250,10 +251,10 @@ def test_step_for_which_collate_raises_can_be_skipped(
 
     arguments = arguments | {"checkpoint_location": tmp_path, "transform": transform}
     with Loader(**arguments, collate=declare(collate)) as loader:
-        checkpoint = loader.save_checkpoint().result()
+        checkpoint = save_progress(loader).result()
         with pytest.raises(TransformError, match=f"at step {failed_step},"):
             list(loader)
-        assert loader.save_checkpoint().result().step == failed_step
+        assert save_progress(loader).result().step == failed_step
     skip_steps = range(failed_step, failed_step + 1)
     roll_back_to_checkpoint(tmp_path, checkpoint.checkpoint_id, skip_steps=skip_steps)
     for _ in range(2):  # Only the first run replays the skip.
@@ -265,7 +266,7 @@ def test_step_for_which_collate_raises_can_be_skipped(
 def test_reused_buffer_may_overwrite_a_batch_of_a_replaced_pipeline(arguments, tmp_path):
     buffer, arguments = np.zeros(8, int), arguments | {"checkpoint_location": tmp_path}
     with Loader(**arguments) as loader:
-        states = [loader.state_dict() for _ in islice(loader, 2)]
+        states = [save_state(loader) for _ in islice(loader, 2)]
     arguments["collate"] = TransformFactory(lambda: partial(fill_buffer, buffer))
     with Loader(**arguments) as loader:
         wait_until(buffer.any)
@@ -285,7 +286,7 @@ def test_error_of_collate_consumes_no_step(arguments, declare, tmp_path):
         for _ in range(2):
             with pytest.raises(TransformError, match=r"collate raised AssertionError.* at step 3"):
                 next(loader)
-        assert loader.save_checkpoint().result().step == 3
+        assert save_progress(loader).result().step == 3
 
 
 @pytest.mark.parametrize("buffer_name", [*BUFFERS, "from_numpy"])

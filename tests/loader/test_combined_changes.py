@@ -19,6 +19,7 @@ from exactstream import (
 from tests.loader.test_changes import run_steps
 from tests.loader.test_exclusions import count_tokens
 from tests.support.loader_jobs import create_corpus, run_ranks
+from tests.support.progress import save_progress
 
 
 def keep_most_rows(row):
@@ -39,7 +40,7 @@ def consume_three_steps(loader):
         for batch in islice(loader, 3)
         for split_id, row in zip(batch.split_ids, batch.rows, strict=True)
     ]
-    loader.save_checkpoint().result()
+    save_progress(loader).result()
     return items
 
 

@@ -10,6 +10,7 @@ import pytest
 from exactstream import Loader, TransformFactory
 from exactstream.errors import ConfigurationError
 from tests.loader.test_pipeline_process import read_rows
+from tests.support.progress import save_progress, save_state
 
 FALLBACK_MESSAGE = "runs in the training process"
 MODULE_TEXT = """
@@ -136,9 +137,9 @@ def test_restarted_pipeline_has_the_first_environment(arguments, tmp_path, monke
     monkeypatch.setenv("TRANSFORM_MODE", "first")
     factory = TransformFactory(lambda: lambda _: (os.environ["TRANSFORM_MODE"], Path.cwd()))
     with Loader(**arguments | {"transform": factory}) as loader:
-        expected_row, state = next(loader).rows[0], loader.state_dict()
+        expected_row, state = next(loader).rows[0], save_state(loader)
         next(loader)
-        loader.save_checkpoint()
+        save_progress(loader)
     with Loader(**arguments | {"transform": factory}) as loader:
         monkeypatch.setenv("TRANSFORM_MODE", "second")
         monkeypatch.chdir(tmp_path)

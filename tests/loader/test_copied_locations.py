@@ -19,6 +19,7 @@ from exactstream.checkpoint.redaction import redact_location
 from exactstream.errors import CheckpointLocationLostError, DamagedCheckpointError
 from exactstream.storage import open_store
 from tests.coordination.commit_log import commit_step, create_state, start_run
+from tests.support.progress import save_progress
 
 BAD_ROW_IDS = list(range(0, 600, 50))
 
@@ -27,7 +28,7 @@ def train_steps(arguments, step_count, **other_arguments):
     with Loader(**arguments | other_arguments) as loader:
         for _ in zip(range(step_count), loader, strict=False):
             pass
-        return loader.save_checkpoint().result()
+        return save_progress(loader).result()
 
 
 def check_job_finishes(arguments, location):

@@ -16,6 +16,7 @@ from exactstream import (
 )
 from exactstream.order.state import JobSettings, PackingSettings, SourceSettings
 from tests.support.loader_jobs import create_corpus, list_shuffled_row_ids, run_ranks
+from tests.support.progress import save_progress
 from tests.support.sequential_model import ModelSource, SequentialModel
 
 SEPARATOR = -1
@@ -91,7 +92,7 @@ def take_step(model, batch_size):
 def consume_and_save(step_count, loader):
     iterator = iter(loader)
     batches = list(islice(iterator, step_count))
-    loader.save_checkpoint().result()
+    save_progress(loader).result()
     list(islice(iterator, 2))  # The next run must deliver these again.
     return batches
 
@@ -158,7 +159,7 @@ def test_resume_at_every_step_gives_the_same_suffix(arguments):
     for step in range(len(expected)):
         with Loader(**arguments) as loader:
             first = next(loader)
-            loader.save_checkpoint()
+            save_progress(loader)
             assert [(b.step, b.epoch, b.row_ids) for b in [first, *loader]] == expected[step:]
     with Loader(**arguments) as loader:
         assert list(loader) == []

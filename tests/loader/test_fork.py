@@ -19,13 +19,14 @@ from exactstream.cli import main
 from exactstream.errors import ConfigurationError, DamagedCheckpointError, StorageError
 from exactstream.storage.posix import PosixStore
 from tests.support.loader_jobs import wait_until
+from tests.support.progress import save_progress, save_state
 from tests.support.skip_jobs import list_row_ids, run_steps, skip_steps
 
 
 def save_every_step(arguments, step_count=None, **changes):
     with Loader(**arguments | changes) as loader:
         batches = islice(loader, step_count)
-        return [(batch.row_ids, loader.save_checkpoint().result().step) for batch in batches]
+        return [(batch.row_ids, save_progress(loader).result().step) for batch in batches]
 
 
 def read_files(directory):
@@ -52,15 +53,15 @@ def test_a_fork_continues_with_the_skips_and_bad_rows_but_without_its_origin(arg
 
 def test_a_model_state_loads_in_the_fork_of_a_live_job(arguments, tmp_path):
     with Loader(**arguments) as live:
-        state = [live.state_dict() for _ in islice(live, 4)][-1]
+        state = [save_state(live) for _ in islice(live, 4)][-1]
         expected = next(live).row_ids
         for _ in range(2):
             fork_checkpoint(tmp_path / "checkpoints", state["checkpoint_id"], tmp_path / "fork")
             with Loader(**arguments | {"checkpoint_location": tmp_path / "fork"}) as loader:
                 loader.load_state_dict(state)
                 assert next(loader).row_ids == expected
-                loader.state_dict()
-        assert live.state_dict()["step"] == 5
+                save_state(loader)
+        assert save_state(live)["step"] == 5
     assert [checkpoint.step for checkpoint in list_checkpoints(tmp_path / "fork")] == [4, 5, 5]
 
 
@@ -98,7 +99,7 @@ def test_the_command_completes_an_interrupted_fork(arguments, tmp_path, capsys):
 def test_fork_into_the_location_of_a_refused_launch(arguments, tmp_path, launch_count):
     origin, fork = arguments["checkpoint_location"], tmp_path / "fork"
     with Loader(**arguments) as loader:
-        state = next(loader) and loader.state_dict()
+        state = next(loader) and save_state(loader)
         expected = [batch.row_ids for batch in islice(loader, 4)]
     arguments["checkpoint_location"] = fork
     for _ in range(launch_count):
@@ -109,7 +110,7 @@ def test_fork_into_the_location_of_a_refused_launch(arguments, tmp_path, launch_
         with Loader(**arguments) as loader:
             loader.load_state_dict(state)
             assert [batch.row_ids for batch in islice(loader, 4)] == expected
-            loader.save_checkpoint()
+            save_progress(loader)
     assert (
         main(
             [
@@ -197,7 +198,7 @@ def test_fork_does_not_end_a_job_whose_snapshot_has_no_step_yet(arguments, tmp_p
         next(loader)
         with pytest.raises(ConfigurationError, match="holds a job"):
             fork_checkpoint(arguments["checkpoint_location"], checkpoint.checkpoint_id, live)
-        assert loader.save_checkpoint().result().step == 1
+        assert save_progress(loader).result().step == 1
 
 
 @pytest.mark.parametrize("failure", ["outage", "partial copy"])

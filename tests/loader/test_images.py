@@ -22,6 +22,7 @@ from exactstream import (
     roll_back_to_checkpoint,
 )
 from exactstream.errors import TransformError
+from tests.support.progress import save_progress
 from tests.token_formats.files import write_mds
 
 MODES = [{}, {"process_count": 0}, {"process_count": 2}, {"batch_size": 8}]
@@ -56,7 +57,7 @@ def run_epoch(directory, source, transform=None, **options):
         options=LoaderOptions(transform=TransformOptions(**options)),
     ) as loader:
         rows = dict(pair for b in loader for pair in zip(b.row_ids, b.rows, strict=True))
-        loader.save_checkpoint()
+        save_progress(loader)
     bad_ids = sorted(row.row_id for row in iterate_bad_rows(directory / "job"))
     assert sorted([*rows, *bad_ids]) == list(range(60))
     return rows, bad_ids
@@ -105,7 +106,7 @@ def test_a_filter_may_reject_an_invalid_image(tmp_path, values, process_count):
         options=LoaderOptions(transform=TransformOptions(process_count=process_count)),
     ) as loader:
         assert sorted(i for batch in loader for i in batch.row_ids) == list(range(1, 40))
-        loader.save_checkpoint()
+        save_progress(loader)
     assert sorted(row.row_id for row in iterate_bad_rows(tmp_path / "job")) == [0, 40, 41]
 
 
@@ -138,7 +139,7 @@ def test_a_skip_covers_its_rows_if_an_earlier_image_has_become_bad(tmp_path, val
         patch.setattr("PIL.ImageFile.LOAD_TRUNCATED_IMAGES", True)
         with Loader(location, checkpoint_location=job_location, **arguments) as loader:
             next(loader)
-            checkpoint_id = loader.save_checkpoint().result().checkpoint_id
+            checkpoint_id = save_progress(loader).result().checkpoint_id
             steps = {batch.step: batch.row_ids for batch in loader}
     command = ["rollback", job_location, str(checkpoint_id), "--skip-steps", "12:13"]
     subprocess.run([sys.executable, "-m", "exactstream", *command], check=True)
@@ -303,7 +304,7 @@ def test_a_job_of_an_earlier_release_keeps_its_truncated_images(
         patch.setattr("exactstream.order.resume.ORDER_VERSION", 3)
         with Loader(source, checkpoint_location=location, **arguments) as loader:
             next(loader)
-            checkpoint_id = loader.save_checkpoint().result().checkpoint_id
+            checkpoint_id = save_progress(loader).result().checkpoint_id
             list(loader)
     roll_back_to_checkpoint(location, checkpoint_id, skip_steps=range(12, 13))
     with Loader(source, checkpoint_location=location, **arguments) as loader:

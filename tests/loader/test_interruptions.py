@@ -12,6 +12,7 @@ import pytest
 from exactstream import Loader, TransformFactory, iterate_bad_rows, roll_back_to_checkpoint
 from exactstream.errors import ConfigurationError
 from tests.support.loader_jobs import create_corpus
+from tests.support.progress import get_last_batch, save_progress
 
 BAD_ROW_IDS = list(range(0, 120, 5))
 
@@ -61,7 +62,7 @@ def open_loader(index_location, checkpoint_location, **arguments):
 def create_job(index_location, location, skip_steps):
     if skip_steps:
         with open_loader(index_location, location) as loader:
-            checkpoint = loader.save_checkpoint().result()
+            checkpoint = save_progress(loader).result()
         roll_back_to_checkpoint(location, checkpoint.checkpoint_id, skip_steps=skip_steps)
     return location
 
@@ -69,7 +70,7 @@ def create_job(index_location, location, skip_steps):
 def finish_job(index_location, location):
     with open_loader(index_location, location) as loader:
         steps = [batch.row_ids for batch in loader]
-        assert loader.save_checkpoint().result().bad_row_count == len(BAD_ROW_IDS)
+        assert save_progress(loader).result().bad_row_count == len(BAD_ROW_IDS)
     assert sorted(row.row_id for row in iterate_bad_rows(location)) == BAD_ROW_IDS
     return steps
 
@@ -91,7 +92,7 @@ def test_exception_anywhere_in_next_loses_no_step(small_index, tmp_path, reactio
                 if reaction == "retry":
                     with suppress(ConfigurationError):
                         batches.append(next(iterator))
-            after_batch = batches[-1] if reaction == "save_after_batch" else None
+            after_batch = get_last_batch(loader) if reaction == "save" else batches[-1]
             loader.save_checkpoint(after_batch=after_batch).result()
         steps = [batch.row_ids for batch in batches] + finish_job(small_index, location)
         assert steps == expected, point_index
@@ -156,10 +157,10 @@ def test_exception_anywhere_in_save_checkpoint_loses_no_bad_row(small_index, tmp
         with open_loader(small_index, location := tmp_path / str(point_index)) as loader:
             next(loader), next(loader), next(loader)
             with suppress(PreemptionError), run_handler_at(point_index, raise_preemption):
-                loader.save_checkpoint()
+                save_progress(loader)
                 break
             # A request without an outcome would block the 17th.
-            futures = [loader.save_checkpoint() for _ in range(17)]
+            futures = [save_progress(loader) for _ in range(17)]
             assert futures[-1].result().step == 3
         assert len(finish_job(small_index, location)) == 3
     assert point_index > 10
@@ -170,8 +171,8 @@ def test_handler_may_save_inside_save_checkpoint(small_index, tmp_path):
         next(loader), next(loader)
         futures = []
         for point_index in range(40):
-            with run_handler_at(point_index, lambda: futures.append(loader.save_checkpoint())):
-                futures.append(loader.save_checkpoint())
+            with run_handler_at(point_index, lambda: futures.append(save_progress(loader))):
+                futures.append(save_progress(loader))
             futures[-1].result(60)
         assert len({future.result(60).checkpoint_id for future in futures}) == len(futures) > 50
     assert len(finish_job(small_index, tmp_path)) == 4

@@ -14,19 +14,13 @@ from exactstream import (
     iterate_bad_rows,
     remove_copies,
 )
-from exactstream.errors import ConfigurationError, DataError, TransformError
+from exactstream.errors import DataError, TransformError
 from tests.support.loader_jobs import create_corpus
+from tests.support.progress import save_progress
 
 
 def mark_known_issue(reason, raises=AssertionError):
     return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
-
-
-@mark_known_issue("the loader cannot see which returned batches were trained on")
-def test_checkpoint_omits_a_batch_that_the_loop_has_only_read_ahead(arguments):
-    with suppress(ConfigurationError), Loader(**arguments) as loader:
-        trained, _prefetched = next(loader), next(loader)
-        assert loader.save_checkpoint().result().step == trained.step + 1
 
 
 @mark_known_issue("only previous_index links two index locations")
@@ -54,7 +48,7 @@ def test_resume_refuses_a_transform_that_rejects_one_more_row(tmp_path):
                 transform=create_transform(rejected_id),
             ) as loader:
                 list(loader)
-                loader.save_checkpoint()
+                save_progress(loader)
     assert list(iterate_bad_rows(location)) == []
 
 

@@ -13,6 +13,7 @@ import pytest
 from exactstream import Loader, LoaderOptions, TimeoutOptions, iterate_bad_rows, list_checkpoints
 from exactstream.errors import CheckpointOutcomeUnknownError
 from tests.support.loader_jobs import create_corpus
+from tests.support.progress import save_progress
 
 WORKER_PROGRAM = """
 import multiprocessing, sys, threading, time
@@ -22,12 +23,12 @@ from exactstream import Loader
 def save_and_return(loader, delay_seconds):
     time.sleep(delay_seconds)
     loader.request_stop()
-    while not loader.should_stop(next(loader)):
+    while not loader.should_stop(batch := next(loader)):
         pass
     timer = threading.Timer(0.5, (model_write := Future()).set_result, [None])
     timer.daemon = True
     timer.start()
-    loader.save_checkpoint(commit_after=model_write)
+    loader.save_checkpoint(after_batch=batch, commit_after=model_write)
 
 def run_worker(rank, index_location, location, ending):
     loader = Loader(
@@ -72,7 +73,7 @@ def test_handled_exception_does_not_shorten_the_wait(arguments, use):
         with closing(loader) if use == "close" else loader:
             next(loader)
             threading.Timer(6, (model_write := Future()).set_result, [None]).start()
-            loader.save_checkpoint(commit_after=model_write)
+            save_progress(loader, commit_after=model_write)
     assert [c.step for c in list_checkpoints(arguments["checkpoint_location"])] == [1]
 
 
@@ -85,7 +86,7 @@ def test_exception_at_the_address_of_a_handled_one_shortens_the_wait(arguments):
         raise TrainingError
     except TrainingError as error:
         address, loader = id(error), Loader(**arguments | {"options": options})
-    loader.save_checkpoint(commit_after=Future())
+    save_progress(loader, commit_after=Future())
     gc.collect()
     errors = [TrainingError() for _ in range(10_000)]
     with pytest.raises(CheckpointOutcomeUnknownError, match="an exception"), closing(loader):
@@ -102,14 +103,14 @@ def test_close_waits_for_callbacks(arguments):
     with Loader(**arguments) as loader:
         for _ in range(2):
             next(loader)
-            loader.save_checkpoint(commit_after=model_write).add_done_callback(record_step)
+            save_progress(loader, commit_after=model_write).add_done_callback(record_step)
         model_write.set_result(None)
     assert steps == [1, 2]
 
 
 def test_callback_may_close_the_loader(arguments):
     loader, is_closed, model_write = Loader(**arguments), threading.Event(), Future()
-    future = loader.save_checkpoint(commit_after=model_write)
+    future = save_progress(loader, commit_after=model_write)
     future.add_done_callback(lambda _: (loader.close(), is_closed.set()))
     model_write.set_result(None)
     assert is_closed.wait(120)
@@ -126,13 +127,14 @@ def test_epoch_without_a_step_lists_its_bad_rows_once(tmp_path, saves_at_end):
         "max_bad_row_fraction": 0.5,
     }
     with Loader(**arguments, epoch_count=1.3) as loader:
-        batches = list(loader)
+        batches = [next(loader), next(loader)]
         if saves_at_end:
-            loader.save_checkpoint().result()
+            assert next(loader, None) is None
+            save_progress(loader).result()
         assert loader.save_checkpoint(after_batch=batches[-1]).result().step == 2
     with Loader(**arguments, epoch_count=1.3 if saves_at_end else 2) as loader:
         list(loader)
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
     listed = [(row.epoch, row.row_id) for row in iterate_bad_rows(tmp_path / "job")]
     assert len(set(listed)) == len(listed) > len(bad_ids)
     assert saves_at_end or len(listed) == 2 * len(bad_ids)

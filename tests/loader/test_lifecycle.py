@@ -22,6 +22,7 @@ from exactstream.coordination.transport.network import NetworkThread
 from exactstream.errors import ConfigurationError, CoordinationError
 from exactstream.index import Index
 from tests.support.loader_jobs import create_corpus, run_ranks, start_ranks, wait_until
+from tests.support.progress import save_progress, save_state
 
 
 @pytest.mark.parametrize(
@@ -67,7 +68,7 @@ def test_closing_before_the_network_thread_runs_leaves_no_announcer(arguments, m
 def test_load_state_dict_keeps_an_earlier_stop_request(arguments):
     with Loader(**arguments) as loader:
         next(loader)
-        loader.state_dict()
+        save_state(loader)
     with Loader(**arguments) as loader:
         loader.request_stop()
         loader.load_state_dict(None)
@@ -167,7 +168,7 @@ def test_threads_end_after_closing_or_garbage_collection(arguments, is_closed):
     threads_before = set(threading.enumerate())
     loader = Loader(**arguments, epoch_count=None)
     next(loader)
-    future = loader.save_checkpoint()
+    future = save_progress(loader)
     if is_closed:
         loader.close()
         with pytest.raises(ConfigurationError, match="the loader is closed"):
@@ -196,7 +197,7 @@ def test_jobs_that_share_a_rendezvous_location_stay_separate(index_location, tmp
 
     with Loader(index_location, global_batch_size=16, checkpoint_location=tmp_path / "b") as loader:
         next(loader)
-        loader.save_checkpoint()
+        save_progress(loader)
     loaders = [create_loader("a", 0)]
     wait_until(read_addresses)
     first_addresses = read_addresses()
@@ -238,8 +239,7 @@ loader = Loader(
 model_save = Future()
 atexit.register(model_save.set_result, None)
 for _ in range(2):
-    next(loader)
-    loader.save_checkpoint(commit_after=model_save)
+    loader.save_checkpoint(after_batch=next(loader), commit_after=model_save)
 """
     result = subprocess.run([sys.executable, "-c", program], capture_output=True, timeout=120)
     assert result.returncode == 0 and b"Traceback" not in result.stderr, result.stderr

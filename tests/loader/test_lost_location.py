@@ -7,10 +7,11 @@ import pytest
 
 from exactstream import Loader, list_checkpoints
 from exactstream.errors import CheckpointLocationLostError, DamagedCheckpointError
+from tests.support.progress import save_progress
 
 
 def save_steps(loader, step_count):
-    return [loader.save_checkpoint().result() for _ in islice(loader, step_count)]
+    return [save_progress(loader).result() for _ in islice(loader, step_count)]
 
 
 @pytest.mark.parametrize("replacement", [None, "backup", "other-job"])

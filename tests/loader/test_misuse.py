@@ -6,6 +6,7 @@ import pytest
 
 from exactstream import Loader
 from exactstream.errors import ConfigurationError
+from tests.support.progress import save_progress
 
 
 @pytest.mark.parametrize("wrap", [iter, enumerate, lambda loader: islice(loader, 1000)])
@@ -18,7 +19,7 @@ def test_a_second_epoch_loop_is_refused(arguments, wrap, inspects_first_batch):
         with pytest.raises(ConfigurationError, match="set epoch_count"):
             list(wrap(loader))
         assert next(loader, None) is None
-        assert loader.save_checkpoint().result().step == 37
+        assert save_progress(loader).result().step == 37
 
 
 @pytest.mark.parametrize("chunk_size", [1, 10, 37])

@@ -4,6 +4,7 @@ import pytest
 
 from exactstream import Loader, Source
 from tests.support.loader_jobs import create_corpus
+from tests.support.progress import save_progress
 
 
 @pytest.mark.parametrize("row_count", [7, 100, 1300])
@@ -27,6 +28,6 @@ def test_changing_epoch_count_at_every_step_loses_no_row(tmp_path):
         with Loader(sources, **arguments) as loader:
             for batch in islice(loader, step_count):
                 delivered += zip(batch.source_names, batch.row_ids, strict=True)
-            loader.save_checkpoint()
+            save_progress(loader)
     expected = [("large", i) for i in range(100)] + [("small", i // 2) for i in range(22)]
     assert sorted(delivered) == expected

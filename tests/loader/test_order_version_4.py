@@ -11,6 +11,7 @@ from exactstream.order.resume import create_initial_state, create_resumed_state
 from exactstream.order.state import JobSettings, SourceSettings
 from tests.support.consume_job import ConsumeJob
 from tests.support.loader_jobs import create_corpus, run_ranks
+from tests.support.progress import save_progress
 
 
 @pytest.fixture(scope="module")
@@ -27,7 +28,7 @@ def list_source_names(sources, step_count=None, **arguments):
     with Loader(sources, **arguments) as loader:
         steps = [batch.source_names for batch in islice(loader, step_count)]
         if "checkpoint_location" in arguments:
-            loader.save_checkpoint().result()
+            save_progress(loader).result()
         return steps
 
 

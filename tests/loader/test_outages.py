@@ -23,6 +23,7 @@ from exactstream import (
 from exactstream.errors import StorageError
 from exactstream.storage import open_store
 from tests.support.loader_jobs import create_corpus, wait_until
+from tests.support.progress import save_progress
 
 RETRY_TIMEOUT_SECONDS = 0.3
 INDEX_READS = {"method": "GET", "path_substring": "/index/copies/"}
@@ -131,7 +132,7 @@ def test_outage_of_data_exclusions_and_checkpoints_raises_no_error(
     arguments = {"checkpoint_location": f"{bucket.url}/checkpoints", "prefetch_rows": 80}
     with create_loader(source, transform=dict, **arguments) as loader:
         rows = list_rows(next(loader) for _ in range(10))
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
         row_path = "/copies/" if has_copy else "/data/"
 
         def take_queued_step():
@@ -142,7 +143,7 @@ def test_outage_of_data_exclusions_and_checkpoints_raises_no_error(
         with inject_outage(fault_proxy, "reset", row_path):
             wait_until(take_queued_step)
         rows += list_rows(next(loader) for _ in range(20))
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
     with create_loader(source, transform=dict, **arguments) as loader:
         assert rows + list_rows(loader) == expected_rows
 

@@ -15,6 +15,7 @@ from exactstream import (
 )
 from exactstream.errors import ConfigurationError, TransformError
 from tests.support.loader_jobs import create_corpus, run_ranks, wait_until
+from tests.support.progress import save_progress
 
 SEQUENCE_LENGTH = 24
 SEPARATOR = 7
@@ -56,7 +57,7 @@ def test_each_token_is_delivered_once_with_its_fields(tmp_path, split_documents)
 
     def consume_steps(loader):
         batches = list(islice(loader, 9))
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
         next(loader, None)  # This step is lost with the run.
         return batches
 
@@ -98,7 +99,7 @@ def test_a_resume_keeps_the_fields_and_refuses_other_packing(tmp_path):
     with Loader(**arguments) as loader:
         next(loader)
         wait_until(lambda: loader.get_metrics().queued_batch_count >= 4)
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
         expected = next(loader).rows
     with Loader(**arguments) as loader:
         assert list(map(list_tokens, next(loader).rows)) == list(map(list_tokens, expected))
@@ -120,7 +121,7 @@ def test_a_malformed_dict_makes_its_row_bad(tmp_path):
         checkpoint_location=tmp_path / "checkpoints",
     ) as loader:
         assert sum(len(sequence.row_ids) for batch in loader for sequence in batch.rows) == 37
-        loader.save_checkpoint()
+        save_progress(loader)
     messages = {row.row_id: row.message for row in iterate_bad_rows(tmp_path / "checkpoints")}
     assert "shape (1,) for 2 tokens" in messages[1]
     assert "exactly one of the keys" in messages[2]

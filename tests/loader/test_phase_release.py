@@ -9,6 +9,7 @@ import pytest
 
 from exactstream import Loader
 from exactstream.order.planner import PhaseTables
+from tests.support.progress import save_progress
 
 HEARTBEAT_SECONDS = 4
 
@@ -29,7 +30,7 @@ def test_job_that_stops_saving_releases_earlier_phases(short_epochs, saves_first
     with Loader(**short_epochs) as loader:
         for batch in loader:
             if saves_first_step and batch.step == 0:
-                loader.save_checkpoint()
+                save_progress(loader)
         deadline = time.monotonic() + 120
         while count_phases() - initial_count >= 50:
             assert time.monotonic() < deadline

@@ -23,6 +23,7 @@ from exactstream import Loader, LoaderOptions, PackingOptions, TransformFactory,
 from exactstream.errors import CheckpointOutcomeUnknownError, ConfigurationError, TransformError
 from tests.support.call_log import CallLog
 from tests.support.loader_jobs import run_ranks, start_ranks, wait_until
+from tests.support.progress import save_progress
 from tests.support.worker_processes import is_running
 
 GOOD_IDS = [row_id for row_id in range(600) if row_id % 50]
@@ -245,7 +246,7 @@ def test_the_child_survives_signals_and_the_thread_that_created_the_loader(argum
         for name in ("SIGTERM", "SIGINT", "SIGHUP", "SIGUSR1", "SIGUSR2", "SIGQUIT"):
             os.kill(child_id, signal.Signals[name])
         assert len(list(loader)) == 36
-        assert loader.save_checkpoint().result().step == 37
+        assert save_progress(loader).result().step == 37
 
 
 HANGING_TRAINER = """
@@ -317,7 +318,7 @@ def test_a_crash_ends_every_rank_and_its_pending_checkpoint(arguments):
     def save_after_each_step(loader):
         for _ in loader:
             with suppress(CheckpointOutcomeUnknownError):
-                loader.save_checkpoint().result()
+                save_progress(loader).result()
 
     transform = call_at_row_213(lambda: os._exit(3))
     for future in start_ranks(3, save_after_each_step, **arguments, transform=transform):

@@ -24,6 +24,7 @@ from tests.loader.test_pipeline_process import GOOD_IDS, ProcessBound, read_rows
 from tests.support.call_log import CallLog
 from tests.support.loader_jobs import create_corpus
 from tests.support.packages import require_packages
+from tests.support.progress import save_progress, save_state
 
 
 @pytest.fixture
@@ -119,9 +120,9 @@ def test_packed_tokens_are_the_trainers_across_a_resume(arguments, io_thread_cou
     arguments |= {"transform": add_io_thread_count, "packing": PackingOptions(1, None)}
     with Loader(**arguments) as loader:
         batches = [next(loader)]
-        state = loader.state_dict()
+        state = save_state(loader)
         next(loader)
-        loader.save_checkpoint()
+        save_progress(loader)
     with Loader(**arguments) as loader:
         loader.load_state_dict(state)  # This starts a second pipeline process.
         batches += loader

@@ -11,6 +11,7 @@ from exactstream.checkpoint import encoding
 from exactstream.errors import ConfigurationError
 from exactstream.index import Index
 from exactstream.runtime import corpora
+from tests.support.progress import save_progress
 from tests.support.rebuilds import list_keys, read_keys, rebuild_index, write_keys
 
 A, B = list_keys("a"), list_keys("b")
@@ -101,7 +102,7 @@ def test_consumed_tokens_are_recognized_in_rows_of_another_length():
         rebuild_index(name, pattern="*.bin", token_files=options)
     with Loader("old", global_batch_size=8, checkpoint_location="job") as loader:
         next(loader)
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
     with pytest.raises(ConfigurationError, match="would repeat"):
         read_keys({"new": Source("new")}, "job")
 

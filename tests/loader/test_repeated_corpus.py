@@ -17,13 +17,14 @@ from exactstream.order.resume import create_initial_state
 from exactstream.storage import open_store
 from tests.coordination.commit_log import JOB, create_state
 from tests.support.loader_jobs import create_corpus
+from tests.support.progress import save_progress
 
 
 def run_steps(arguments, **sources):
     """Save five more steps, and return the names of their sources."""
     with Loader(**arguments | {"index_location": sources}) as loader:
         names = {name for batch in islice(loader, 5) for name in batch.source_names}
-        loader.save_checkpoint()
+        save_progress(loader)
     return names
 
 

@@ -11,6 +11,7 @@ from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.manifest import read_manifest, read_settings_changes
 from exactstream.storage import open_store
 from tests.coordination.commit_log import commit_step, start_run
+from tests.support.progress import save_progress, save_state
 
 
 @pytest.fixture
@@ -23,8 +24,8 @@ def save_states(arguments, state, step_count, saved_steps=()):
     with Loader(**arguments) as loader:
         loader.load_state_dict(state)
         for _ in islice(loader, step_count):
-            state = loader.state_dict()
-            loader.state_dict()
+            state = save_state(loader)
+            save_state(loader)
             if state["step"] in saved_steps:
                 loader.mark_state_saved(state)
     return state
@@ -36,9 +37,9 @@ def list_steps(arguments):
 
 def test_any_state_of_the_last_run_can_be_loaded(arguments):
     with Loader(**arguments) as loader:
-        states = [loader.state_dict() for _ in islice(loader, 6)]
+        states = [save_state(loader) for _ in islice(loader, 6)]
         for _ in islice(loader, 3):
-            loader.save_checkpoint()
+            save_progress(loader)
     assert save_states(arguments, states[0], 1)["step"] == 2
 
 
@@ -100,8 +101,8 @@ def test_reweighting_is_recorded_without_growing_the_manifest(arguments, index_l
     for weight in range(1, 10):
         sources = {"a": Source(index_location, weight), "b": Source(index_location)}
         with Loader(**arguments | {"index_location": sources}) as loader:
-            loader.save_checkpoint()
-            loader.save_checkpoint()
+            save_progress(loader)
+            save_progress(loader)
         sizes += [info.size for info in store.list_objects("manifests")]
     assert sizes[-1] <= sizes[1] + 1  # A record number gains a digit.
     changes = read_settings_changes(store, read_manifest(store, read_last_record(store).latest))

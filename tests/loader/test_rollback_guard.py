@@ -7,6 +7,7 @@ import pytest
 from exactstream import Loader, roll_back_to_checkpoint
 from exactstream.errors import RolledBackError
 from tests.support.loader_jobs import run_ranks
+from tests.support.progress import save_state
 
 
 def save_states(arguments, state, step_count, world_size=2):
@@ -14,7 +15,7 @@ def save_states(arguments, state, step_count, world_size=2):
 
     def run_steps(loader):
         loader.load_state_dict(state)
-        return {batch.step + 1: loader.state_dict() for batch in islice(loader, step_count)}
+        return {batch.step + 1: save_state(loader) for batch in islice(loader, step_count)}
 
     return run_ranks(world_size, run_steps, **arguments)[0]
 

@@ -21,6 +21,7 @@ from exactstream import (
 )
 from exactstream.errors import ConfigurationError
 from exactstream.index import Index, open_index
+from tests.support.progress import save_progress
 from tests.support.rebuilds import build_and_confirm
 
 STORED_CORPORA = Path(__file__).parents[1] / "compatibility"
@@ -49,7 +50,7 @@ def run_job(sources, step_count=None, location="job", restarts=False):
             loader.load_state_dict(None)
         keys = Counter(row.get("key") for batch in islice(loader, step_count) for row in batch.rows)
         if location and step_count != 0:
-            loader.save_checkpoint().result()
+            save_progress(loader).result()
     return keys
 
 

@@ -23,6 +23,7 @@ from exactstream.ipc.rpc import Link
 from exactstream.ipc.shared_memory import RecordReader
 from tests.support.call_log import CallLog
 from tests.support.loader_jobs import wait_until
+from tests.support.progress import save_progress
 from tests.support.transform_jobs import TransformJob
 from tests.support.worker_processes import is_running
 
@@ -48,7 +49,7 @@ def open_replica(arguments, replica_index, replica_count=2, **changes):
 def read_epoch(loader):
     with loader:
         rows = [row for batch in loader for row in batch.rows]
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
     return rows
 
 

@@ -9,6 +9,7 @@ from exactstream import Loader, LoaderOptions, PackingOptions, Source, Transform
 from exactstream.errors import TransformError
 from exactstream.order import state
 from tests.support.loader_jobs import create_corpus, run_ranks, start_ranks
+from tests.support.progress import save_progress
 from tests.support.skip_jobs import list_row_ids, run_steps, skip_steps
 
 SKIPPED_STEPS = range(12, 14)
@@ -36,9 +37,9 @@ def roll_back_job(arguments, bad_ids, step_counts=(20,)):
     """Run and save after each of `step_counts`. Return the rollback's checkpoint and the steps."""
     with Loader(**arguments, transform=reject_rows(bad_ids)) as loader:
         next(loader)
-        checkpoint = loader.save_checkpoint().result()
+        checkpoint = save_progress(loader).result()
         steps = {batch.step: batch.row_ids for batch in islice(loader, step_counts[0])}
-        loader.save_checkpoint()
+        save_progress(loader)
     for step_count in step_counts[1:]:
         steps |= run_steps(arguments, step_count, transform=reject_rows(bad_ids))[0]
     skip_steps(arguments, checkpoint, SKIPPED_STEPS)
@@ -80,7 +81,7 @@ def test_later_run_refuses_moved_rows_of_a_replayed_skip(arguments, old_ids, new
         for _ in range(2):
             with pytest.raises(TransformError, match="belongs to skip_steps"):
                 steps.update((batch.step, batch.row_ids) for batch in islice(loader, 20))
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
     steps |= run_steps(arguments, 9, transform_version="2", accepted_transform_versions=[None])[0]
     row_ids, omitted_ids = list_row_ids(steps), {*original[12], *original[13], *new_ids}
     assert row_ids == [i for i in range(4, row_ids[-1] + 1) if i not in omitted_ids]
@@ -146,7 +147,7 @@ def run_packed_steps(arguments, bad_ids, step_count=None):
     """Return all row IDs by step, and a checkpoint after them."""
     with Loader(**arguments, transform=reject_rows(bad_ids)) as loader:
         steps = {batch.step: batch.rows[0].row_ids for batch in islice(loader, step_count)}
-        return steps, loader.save_checkpoint().result()
+        return steps, save_progress(loader).result()
 
 
 @pytest.mark.parametrize(("old_ids", "new_ids"), [([], [402, 403]), ([402, 403], [])])

@@ -11,6 +11,7 @@ from exactstream.index import open_index
 from exactstream.order.state import OmittedSteps
 from exactstream.replay import StepReplayer
 from exactstream.storage import open_store
+from tests.support.progress import save_progress
 from tests.support.skip_jobs import list_row_ids, run_steps, skip_steps
 
 
@@ -55,7 +56,7 @@ def test_skips_of_one_step_on_two_branches_withhold_both(
         job = {"global_batch_size": size, "split_count": 8, "checkpoint_location": tmp_path}
         with Loader(index_location, **job) as loader:
             steps = {batch.step: batch.row_ids for batch in islice(loader, step_count)}
-            return steps, loader.save_checkpoint().result().checkpoint_id
+            return steps, save_progress(loader).result().checkpoint_id
 
     _, base_id = run_branch(8, 2)
     first, first_id = run_branch(8, 10)

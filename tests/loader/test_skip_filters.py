@@ -18,6 +18,7 @@ from exactstream.checkpoint.past_runs import find_status
 from exactstream.checkpoint.status import get_status_name
 from exactstream.errors import ConfigurationError, StorageError, TransformError
 from exactstream.storage import open_store
+from tests.support.progress import save_progress
 from tests.support.skip_jobs import list_row_ids, run_steps, skip_steps
 
 KILLED_RUN = """
@@ -42,7 +43,7 @@ def read_steps(arguments, divisor, step_count=None, is_saved=False, **other_argu
     with Loader(**arguments | {"index_location": source}, **other_arguments) as loader:
         steps = {batch.step: batch.row_ids for batch in islice(loader, step_count)}
         if is_saved:
-            loader.save_checkpoint().result()
+            save_progress(loader).result()
     return steps
 
 

@@ -20,6 +20,7 @@ from exactstream import (
     roll_back_to_checkpoint,
 )
 from tests.support.loader_jobs import create_corpus, run_ranks
+from tests.support.progress import save_progress
 
 ROW_COUNTS = {"code": 70, "web": 260, "wiki": 25}
 SEPARATOR = 999_999
@@ -112,7 +113,7 @@ class RandomHistory:
                 batch_size = self.batch_sizes[max(k for k in self.batch_sizes if k <= batch.step)]
                 assert batch.global_row_count == batch_size or batch.is_last_in_epoch
                 if len(steps) % 2:
-                    checkpoints.append(loader.save_checkpoint())
+                    checkpoints.append(save_progress(loader))
             return steps, [future.result() for future in checkpoints]
 
         sources = {

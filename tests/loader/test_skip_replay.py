@@ -20,6 +20,7 @@ from exactstream import (
 from exactstream.errors import ConfigurationError, DataError, TransformError
 from exactstream.pipeline.step_queue import StepQueue
 from tests.support.loader_jobs import create_corpus
+from tests.support.progress import save_progress
 from tests.support.skip_jobs import (
     expire_checkpoints,
     list_row_ids,
@@ -65,7 +66,7 @@ def test_replay_with_a_coordinator_process_or_replicas(
         topology = {"rank": rank, "replica_index": replica_index, "replica_count": replica_count}
         with Loader(**arguments | topology, world_size=world_size) as loader:
             row_ids = [row_id for batch in loader for row_id in batch.row_ids]
-            loader.save_checkpoint().result()
+            save_progress(loader).result()
         return row_ids
 
     expected = list_row_ids(roll_back_finished_job(arguments, range(6, 9)), range(6, 9))
@@ -143,7 +144,7 @@ def test_an_error_in_a_skipped_step_does_not_consume_the_batch_before_it(argumen
         assert [batch.step for batch in islice(loader, 2)] == [2, 3]
         with pytest.raises(TransformError):
             next(loader)
-        assert loader.save_checkpoint().result().step == 4
+        assert save_progress(loader).result().step == 4
 
 
 @pytest.mark.parametrize("empty_run_versions", [["v1"], ["v2"], ["v2", "v1"]])

@@ -17,6 +17,7 @@ from exactstream.errors import (
     TransformError,
 )
 from tests.support.loader_jobs import create_corpus, run_ranks
+from tests.support.progress import save_state
 from tests.support.skip_jobs import list_row_ids, run_steps, skip_steps
 
 KILLED_PROGRAM = """
@@ -83,7 +84,7 @@ def test_a_launch_whose_state_is_refused_is_ignored(arguments):
     consumed, checkpoint = run_steps(arguments, 2)
     with Loader(**arguments) as loader:
         original = {batch.step: batch.row_ids for batch in islice(loader, 8)}
-        state = loader.state_dict()
+        state = save_state(loader)
     skip_steps(arguments, checkpoint, None)
     with Loader(**arguments | {"global_batch_size": 7}) as loader, pytest.raises(RolledBackError):
         loader.load_state_dict(state)

@@ -19,6 +19,7 @@ from exactstream.index import open_index
 from exactstream.replay import StepReplayer
 from exactstream.storage import open_store
 from tests.support.loader_jobs import create_corpus, run_ranks
+from tests.support.progress import save_progress, save_state
 from tests.support.skip_jobs import list_row_ids, roll_back_finished_job, run_steps, skip_steps
 
 
@@ -43,7 +44,7 @@ def read_tokens(arguments, step_count=None, world_size=1):
     """Return each step's sorted (source, epoch, token), and a checkpoint after the steps."""
 
     def consume(loader):
-        return list(islice(loader, step_count)), loader.save_checkpoint().result()
+        return list(islice(loader, step_count)), save_progress(loader).result()
 
     steps, results = {}, run_ranks(world_size, consume, **arguments)
     for batch in (batch for batches, _ in results for batch in batches):
@@ -276,7 +277,7 @@ def test_each_epoch_reports_its_dropped_rows_once(
     def list_dropped_rows(step_count):
         with Loader(**arguments) as loader:
             list(islice(loader, step_count))
-            loader.save_checkpoint().result()
+            save_progress(loader).result()
             return list(loader.dropped_row_ids.items())
 
     expected = list_dropped_rows(None)
@@ -327,7 +328,7 @@ def test_no_resume_continues_an_epoch_that_skipped_steps_have_ended(
         first, *_ = loader
         assert (first.step, first.epoch) == (36, 1)
         assert 0 not in loader.dropped_row_ids
-        assert loader.save_checkpoint().result().bad_row_count == 2 * checkpoint.bad_row_count > 0
+        assert save_progress(loader).result().bad_row_count == 2 * checkpoint.bad_row_count > 0
 
 
 @pytest.mark.parametrize(("step_count", "remaining"), [(1, ()), (9, (range(20, 23),))])
@@ -344,9 +345,9 @@ def test_a_state_dict_includes_the_skipped_steps_that_end_its_epoch(arguments):
     original = roll_back_finished_job(arguments, range(34, 37))
     with Loader(**arguments) as loader:
         next(batch for batch in loader if batch.is_last_in_epoch)
-        loader.mark_state_saved(state := loader.state_dict())
+        loader.mark_state_saved(state := save_state(loader))
         next(loader)
-        loader.state_dict()
+        save_state(loader)
     with Loader(**arguments) as loader:
         loader.load_state_dict(state)
         assert (state["step"], loader.resumed_checkpoint.epoch) == (37, 1)
@@ -358,14 +359,14 @@ def test_an_entry_may_name_a_skipped_step_that_ended_the_epoch(arguments):
         schedule = {0: arguments["global_batch_size"], step: 5}
         with Loader(**arguments | {"global_batch_size": schedule | later_entries}) as loader:
             batch = next(loader)
-            loader.save_checkpoint().result()
+            save_progress(loader).result()
         return batch.step, len(batch.rows)
 
     arguments["epoch_count"], later_entries = 2, {}
     roll_back_finished_job(arguments, range(34, 37))
     with Loader(**arguments) as loader:
         assert next(batch for batch in loader if batch.is_last_in_epoch).step == 33
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
     with pytest.raises(ConfigurationError, match="it has 5 at step 33"):
         read_batch(33)
     assert read_batch(34) == (37, 5)

@@ -7,6 +7,7 @@ import pytest
 from exactstream import Loader, Source, compile_excluded_row_ids
 from exactstream.errors import ConfigurationError
 from tests.support.loader_jobs import create_corpus
+from tests.support.progress import save_progress
 from tests.support.skip_jobs import run_steps, skip_steps
 
 
@@ -22,7 +23,7 @@ def read_added_rows(arguments, sources, step_count=None, is_saved=True):
         assert loader.run_number
         batches = list(islice(loader, step_count))
         if is_saved:
-            loader.save_checkpoint().result()
+            save_progress(loader).result()
     rows = (row for b in batches for row in zip(b.source_names, b.row_ids, strict=True))
     return [row_id for name, row_id in rows if name in sources]
 

@@ -8,6 +8,7 @@ import pytest
 
 from exactstream import Loader, PackingOptions, iterate_bad_rows
 from tests.support.loader_jobs import create_corpus
+from tests.support.progress import save_progress
 from tests.support.skip_jobs import list_row_ids, run_steps, skip_steps
 
 
@@ -15,7 +16,7 @@ def test_a_partly_skipped_row_with_other_tokens_is_withheld_completely(arguments
     def read_packed_row_ids(step_count=None, **changes):
         with Loader(**arguments | changes) as loader:
             batches = list(islice(loader, step_count))
-            loader.save_checkpoint()
+            save_progress(loader)
         return {b.step: {i for row in b.rows for i in row.row_ids} for b in batches}
 
     packing = PackingOptions(sequence_length=8, separator_token_id=0)
@@ -38,7 +39,7 @@ def test_every_row_that_loses_unskipped_tokens_is_listed_once(tmp_path, argument
         """Return each step's token count by row ID."""
         with Loader(**arguments) as loader:
             batches = list(islice(loader, step_count))
-            loader.save_checkpoint().result()
+            save_progress(loader).result()
         return {b.step: Counter(t // 2 for r in b.rows for t in r.token_ids) for b in batches}
 
     generator = random.Random(seed)

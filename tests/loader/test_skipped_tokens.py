@@ -8,6 +8,7 @@ import pytest
 
 from exactstream import Loader, PackingOptions, iterate_bad_rows, roll_back_to_checkpoint
 from tests.support.loader_jobs import create_corpus
+from tests.support.progress import save_progress
 
 ROW_COUNT = 6
 
@@ -26,7 +27,7 @@ def run_job(index_location, length, step_count):
     ) as loader:
         batches = islice(loader, step_count)
         counts = Counter(i for batch in batches for i in batch.rows[0].token_ids.tolist())
-        return counts, loader.save_checkpoint().result().checkpoint_id
+        return counts, save_progress(loader).result().checkpoint_id
 
 
 @pytest.mark.parametrize("final_length", [8, 10, 12])

@@ -8,6 +8,7 @@ import pytest
 from exactstream import Loader, Source, build_index
 from exactstream.errors import DamagedCheckpointError
 from tests.support.loader_jobs import create_corpus, run_ranks
+from tests.support.progress import save_progress
 from tests.support.skip_jobs import list_row_ids, roll_back_finished_job, run_steps, skip_steps
 
 
@@ -94,7 +95,7 @@ def test_the_last_delivered_batch_ends_the_epoch(arguments, world_size, skips, e
         for batch in loader:
             flags[batch.step] = batch.is_last_in_epoch
             if batch.step % 10 == 9 or batch.is_last_in_epoch:
-                saved = loader.save_checkpoint().result()
+                saved = save_progress(loader).result()
                 epoch = batch.epoch + batch.is_last_in_epoch
                 step = 37 * epoch if batch.is_last_in_epoch else batch.step + 1
                 assert (saved.step, saved.epoch) == (step, epoch)

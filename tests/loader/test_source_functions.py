@@ -16,6 +16,7 @@ from exactstream.errors import ConfigurationError, TransformError
 from tests.loader.test_changes import create_documents, run_steps, tokenize_row
 from tests.loader.test_exclusions import IN_PROCESS, count_tokens, list_row_ids
 from tests.support.loader_jobs import create_corpus, run_ranks
+from tests.support.progress import save_progress
 
 
 def keep_every_tenth_row(row):
@@ -30,7 +31,7 @@ def retokenize_odd_rows(row):
 def test_filtered_rows_are_counted_but_not_listed(arguments):
     def consume(loader):
         row_ids = [row["id"] for batch in loader for row in batch.rows]
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
         return row_ids, loader.get_metrics().filtered_row_count
 
     source = Source(arguments.pop("index_location"), filter=keep_every_tenth_row)

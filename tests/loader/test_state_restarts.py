@@ -22,13 +22,14 @@ from exactstream.errors import (
 )
 from exactstream.runtime.run import Run
 from tests.support.loader_jobs import create_corpus, run_ranks
+from tests.support.progress import save_progress, save_state
 
 
 def save_states(arguments, state=None, **other_arguments):
     """Return the states after each of the next two steps."""
     with Loader(**arguments, **other_arguments) as loader:
         loader.load_state_dict(state)
-        return [next(loader) and loader.state_dict() for _ in range(2)]
+        return [next(loader) and save_state(loader) for _ in range(2)]
 
 
 def read_log_names(arguments):
@@ -84,8 +85,8 @@ def test_superseded_run_with_three_pending_checkpoints_raises_that_error(argumen
     """The network thread is paused between the checkpoints' refusals and the run's failure."""
     may_continue, finish_session = threading.Event(), Run.finish_session
     with Loader(**arguments) as loader:
-        checkpoint = loader.save_checkpoint().result()
-        futures = [loader.save_checkpoint(commit_after=Future()) for _ in range(3)]
+        checkpoint = save_progress(loader).result()
+        futures = [save_progress(loader, commit_after=Future()) for _ in range(3)]
         monkeypatch.setattr(
             Run, "finish_session", lambda *values: (may_continue.wait(30), finish_session(*values))
         )
@@ -111,7 +112,7 @@ def test_loader_restarts_after_its_own_records_and_a_refused_state(arguments, wo
 
     def load_states(loader):
         loader.load_state_dict(first)
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
         with pytest.raises(CheckpointError, match="has no saved checkpoint"):
             loader.load_state_dict(second | {"checkpoint_id": "00000002-1-1-abcdef"})
         loader.load_state_dict(second)
@@ -129,7 +130,7 @@ def test_refused_resume_cannot_be_saved(arguments, save):
                 operation(loader)
         assert len(list_checkpoints(arguments["checkpoint_location"])) == 2
         loader.load_state_dict(first)
-        assert loader.state_dict() == first
+        assert save_state(loader) == first
         assert next(loader).step == 1
 
 
@@ -137,13 +138,13 @@ def test_save_before_a_required_load_cannot_be_resumed(arguments):
     """A `finally` clause saves a new model after an error that preceded the loop."""
     save_states(arguments)
     with Loader(**arguments) as loader:
-        unloaded_state = loader.state_dict()
+        unloaded_state = save_state(loader)
         with pytest.raises(ConfigurationError, match="was saved by state_dict"):
-            loader.save_checkpoint()
+            save_progress(loader)
     with Loader(**arguments) as loader:
         with pytest.raises(ConfigurationError, match="before a required load_state_dict"):
             loader.load_state_dict(unloaded_state)
-        loader.load_state_dict(loader.state_dict())  # An explicit choice of the latest.
+        loader.load_state_dict(save_state(loader))  # An explicit choice of the latest.
         assert next(loader).step == 2
 
 
@@ -194,7 +195,7 @@ def test_erased_rows_of_the_latest_checkpoint_do_not_refuse_another_state(argume
 def test_restart_on_purpose_applies_new_row_ids_only_to_the_new_build(arguments, tmp_path):
     arguments["index_location"] = index = create_corpus(tmp_path, 90)
     with Loader(**arguments) as loader:
-        next(loader), loader.save_checkpoint()
+        next(loader), save_progress(loader)
     (tmp_path / "data/added.jsonl").write_text('{"id": -2}\n{"id": -1}\n')
     build_index(tmp_path / "data", index)
     with Loader(**arguments | {"index_location": Source(index, excluded_row_ids=[50])}) as loader:

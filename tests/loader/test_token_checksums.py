@@ -12,6 +12,7 @@ from exactstream import Loader, PackingOptions, iterate_bad_rows, list_checkpoin
 from exactstream.errors import ConfigurationError
 from tests.compatibility import jobs
 from tests.support.loader_jobs import create_corpus
+from tests.support.progress import save_progress
 from tests.support.skip_jobs import run_steps, skip_steps
 
 ROW_COUNT, ROW_LENGTH = 40, 50
@@ -45,7 +46,7 @@ def read_tokens(arguments, field_names, step_count=None):
             batch.step: [i for row in batch.rows for i in row.token_ids.tolist() if i < 10**6]
             for batch in islice(loader, step_count)
         }
-        return steps, loader.save_checkpoint().result()
+        return steps, save_progress(loader).result()
 
 
 @pytest.mark.parametrize("step_count", [3, 58], ids=["start", "tail"])

@@ -14,6 +14,7 @@ from exactstream import Loader, Source, TransformFactory
 from exactstream.errors import ConfigurationError, TransformError
 from tests.loader.test_pipeline_process import GOOD_IDS, read_rows
 from tests.support.loader_jobs import wait_until
+from tests.support.progress import save_state
 
 
 def create_transform(log_path, *, modulus):
@@ -137,9 +138,9 @@ def test_a_restarted_pipeline_has_the_arguments_of_the_constructor(arguments, ta
     with Loader(**arguments, transform=factory) as loader:
         config["mode"] = "validation"
         next(loader)
-        state = loader.state_dict()
+        state = save_state(loader)
         next(loader)
-        loader.state_dict()
+        save_state(loader)
     config["mode"] = "train"
     with Loader(**arguments, transform=factory) as loader:
         config["mode"] = "validation"

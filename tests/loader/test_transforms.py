@@ -22,6 +22,7 @@ from exactstream import (
 )
 from exactstream.errors import TransformError
 from tests.support.loader_jobs import create_corpus, list_shuffled_row_ids, run_ranks, start_ranks
+from tests.support.progress import save_progress
 from tests.support.sequential_model import ModelSource, SequentialModel
 
 GOOD_IDS = [row_id for row_id in range(600) if row_id % 50]
@@ -37,7 +38,7 @@ def run_epoch(arguments, transform, **options):
     options = LoaderOptions(transform=TransformOptions(**options))
     with Loader(**arguments, transform=transform, options=options) as loader:
         rows = [row for batch in loader for row in batch.rows]
-        loader.save_checkpoint()
+        save_progress(loader)
     bad_rows = iterate_bad_rows(arguments["checkpoint_location"])
     return rows, [row for row in bad_rows if row.stage == "transform"]
 
@@ -199,7 +200,7 @@ def test_a_transform_that_always_fails_stops_every_rank_early(arguments, tmp_pat
 def test_bad_rows_count_towards_the_limit_across_resumes(arguments):
     def consume(loader):
         list(islice(loader, 10))
-        loader.save_checkpoint()
+        save_progress(loader)
 
     arguments.update(
         transform=lambda row: 1 / (row["id"] % 4), split_count=4, max_bad_row_fraction=0.26

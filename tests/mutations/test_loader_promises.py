@@ -8,6 +8,7 @@ from exactstream import Loader, iterate_bad_rows
 from exactstream.errors import StorageError, TransformError
 from exactstream.storage.posix import SequentialReader
 from tests.support.loader_jobs import create_corpus, wait_until
+from tests.support.progress import save_progress
 
 ROW_COUNT = 24
 
@@ -33,7 +34,7 @@ def fault_path(tmp_path):
 def consume_with_checkpoints(arguments, row_ids):
     with Loader(**arguments) as loader:
         for batch in loader:
-            loader.save_checkpoint().result()
+            save_progress(loader).result()
             row_ids += batch.row_ids
 
 
@@ -47,7 +48,7 @@ def test_checkpoint_excludes_prefetched_rows(arguments):
     with Loader(**arguments) as loader:
         wait_until(lambda: loader.get_metrics().queued_batch_count >= 2)
         row_ids = list(next(loader).row_ids)
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
     check_resume_completes_the_epoch(arguments, row_ids)
 
 

@@ -134,7 +134,7 @@ def get_source_name(name):
     return "web" if name == "default" else name
 
 
-def save_checkpoint(loader, step, recorder, failure_probability):
+def save_checkpoint(loader, batch, step, recorder, failure_probability):
     """Save with a `commit_after` future that finishes later, and sometimes fails."""
     metadata = {"nonce": secrets.token_hex(4)}
     model_save, recorded = Future(), Future()
@@ -155,7 +155,9 @@ def save_checkpoint(loader, step, recorder, failure_probability):
         recorder.write_record(record)
         recorded.set_result(None)
 
-    loader.save_checkpoint(metadata, commit_after=model_save).add_done_callback(record_outcome)
+    loader.save_checkpoint(metadata, after_batch=batch, commit_after=model_save).add_done_callback(
+        record_outcome
+    )
     threading.Timer(random.expovariate(100), finish_model_save).start()
     return recorded
 
@@ -164,16 +166,20 @@ def consume_batches(loader, start, arguments, recorder):
     """Iterate without a barrier. At most two checkpoints are pending, which bounds the skew."""
     pending_saves, step, saved_step, stop_step = [], None, None, None
 
-    def save_step():
+    def save_step(batch):
         if start.job.uses_state_dict:
             recorder.write_record(records.ReportAllowed(step, None))
-            recorder.write_record(records.SaveFinished(step, state=loader.state_dict()))
+            recorder.write_record(
+                records.SaveFinished(step, state=loader.state_dict(after_batch=batch))
+            )
         else:
             wait(pending_saves[-2:-1])
             failure_probability = min(0.01, 0.07 / arguments.process_count) * start.expects_faults
             if arguments.default_options:  # It must survive, and three failures in a row raise.
                 failure_probability *= len(pending_saves) % 4 == 0
-            pending_saves.append(save_checkpoint(loader, step, recorder, failure_probability))
+            pending_saves.append(
+                save_checkpoint(loader, batch, step, recorder, failure_probability)
+            )
 
     failure_signals = []
     signal.signal(signal.SIGUSR2, lambda number, _: failure_signals.append(number))
@@ -185,14 +191,14 @@ def consume_batches(loader, start, arguments, recorder):
         # Skipped steps that end an epoch precede the checkpoint of its last batch.
         step = loader.get_metrics().step if batch.is_last_in_epoch else batch.step + 1
         if not start.read_only and (step % 5 == 0 or batch.is_last_in_epoch):
-            save_step()
+            save_step(batch)
             saved_step = step
         if loader.should_stop(batch) or batch_count == arguments.step_count:
             stop_step = batch.step
             break
     recorder.write_record(records.Ended(stop_step))
     if not start.read_only and step != saved_step:
-        save_step()
+        save_step(batch)
     wait(pending_saves)
 
 

@@ -236,8 +236,10 @@ def compare_deliveries(generator, directory, expected, is_packed, uses_numpy=Fal
             options=exactstream.LoaderOptions(lists_as_numpy=uses_numpy, prefetch=prefetch),
             **keywords,
         ) as loader:
-            batches += islice(loader, step_count)
-            loader.save_checkpoint().result()
+            batch = None
+            for batch in islice(loader, step_count):
+                batches.append(batch)
+            loader.save_checkpoint(after_batch=batch).result()
     for epoch in range(2):
         values = [value for batch in batches if batch.epoch == epoch for value in batch.rows]
         row_ids = [row_id for batch in batches if batch.epoch == epoch for row_id in batch.row_ids]

@@ -155,15 +155,16 @@ class Program:
         try:
             with self.create_loader(rank, barrier.parties) as loader:
                 resumed = loader.resumed_checkpoint
+                batch = None
                 for batch in loader:
                     batches.append(client.describe_batch(batch))
                     barrier.wait()
                     if len(batches) in saved_counts:
-                        checkpoints.append(loader.save_checkpoint().result())
+                        checkpoints.append(loader.save_checkpoint(after_batch=batch).result())
                     if len(batches) == step_count:
                         break
                 else:
-                    checkpoints.append(loader.save_checkpoint().result())
+                    checkpoints.append(loader.save_checkpoint(after_batch=batch).result())
         except BaseException:
             barrier.abort()
             raise

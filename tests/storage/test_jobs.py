@@ -19,6 +19,7 @@ from exactstream.errors import StorageError
 from exactstream.storage import open_store
 from tests.conftest import set_environment
 from tests.support.consume_job import ConsumeJob, run_command
+from tests.support.progress import save_progress
 
 ROW_COUNT = 500
 
@@ -110,7 +111,7 @@ def test_functions_take_settings_for_each_location(minio_server, second_minio_se
         ) as loader:
             for batch in loader:
                 yield [row["id"] for row in batch.rows]
-                loader.save_checkpoint().result()
+                save_progress(loader).result()
 
     steps = list(read_steps())
     expected_ids = [f"{name}-{number}" for name in sources for number in range(20)]

@@ -11,6 +11,7 @@ from exactstream import Loader, LoaderOptions
 from exactstream.errors import StorageError
 from exactstream.storage import StorageOptions, mounts, open_store
 from tests.support.loader_jobs import create_corpus, wait_until
+from tests.support.progress import save_progress
 
 NO_RETRIES = StorageOptions(retry_timeout_seconds=0)
 
@@ -142,7 +143,7 @@ def test_other_files_do_not_make_a_bare_mount_point_a_new_job(
             options=LoaderOptions(storage=NO_RETRIES),
         ) as loader:
             next(loader)
-            return loader.save_checkpoint().result().step
+            return save_progress(loader).result().step
 
     index = create_corpus(tmp_path / "corpus", 10)
     write_table("fstab", "nfs")
@@ -203,7 +204,7 @@ def test_job_does_not_restart_below_a_mount_point_that_fstab_omits(
         options = LoaderOptions(storage=NO_RETRIES)
         with suppress(StorageError), Loader(index, options=options, **arguments) as loader:
             steps.append(next(loader).step)
-            loader.save_checkpoint().result()
+            save_progress(loader).result()
         mount_point.rename(tmp_path / f"volume-{launch_number}")
         mount_point.mkdir()
         write_table("mounts")

@@ -18,6 +18,7 @@ from tests.index.test_originals import count_rows, create_index
 from tests.storage.test_redirects import serve_files
 from tests.support.credential_server import run_http_server
 from tests.support.loader_jobs import create_corpus
+from tests.support.progress import save_progress
 
 
 def copy_objects(source_location, target_location):
@@ -77,7 +78,7 @@ def test_job_on_a_replaced_build_resumes_without_the_old_bucket(bucket, minio_se
     build_index(bucket.url, tmp_path / "index", exclude="*2.jsonl")
     with open_loader() as loader:
         rows = list(next(loader).rows)
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
     minio_server.delete_bucket(bucket)
     build_index(tmp_path / "new/data", tmp_path / "index")
     with open_loader() as loader:
@@ -108,7 +109,7 @@ def test_url_credentials_apply_to_moved_data_and_to_lists(get_url, tmp_path, tra
             source, global_batch_size=27, checkpoint_location=tmp_path / "job", transform=transform
         ) as loader:
             rows += next(loader).rows
-            loader.save_checkpoint().result()
+            save_progress(loader).result()
     assert sorted(row["id"] for row in rows) == list(range(9, 90))
     assert not [p for p in tmp_path.rglob("*") if p.is_file() and b"hidden" in p.read_bytes()]
 

@@ -8,6 +8,7 @@ from exactstream import Loader, build_index, fork_checkpoint
 from exactstream.index import Index, publish
 from exactstream.storage import open_store
 from tests.conftest import set_environment
+from tests.support.progress import save_progress
 
 
 def test_checkpoints_between_refills_resume_without_index_pages(
@@ -27,7 +28,7 @@ def test_checkpoints_between_refills_resume_without_index_pages(
             row_ids.append(batch.row_ids)
             time.sleep(0.005)
             if batch.step in range(230, 298, 11):
-                futures.append(loader.save_checkpoint())
+                futures.append(save_progress(loader))
 
     def read_page_after_first_step(index, page_number):
         assert has_first_step.wait(5), "the first step waits for an index page"

@@ -27,6 +27,7 @@ from exactstream.storage import open_store
 from tests.conftest import set_environment
 from tests.storage.test_jobs import create_remote_job, verify_epoch
 from tests.support.loader_jobs import run_ranks
+from tests.support.progress import save_progress
 
 
 @pytest.fixture
@@ -121,7 +122,7 @@ def take_one_step(loader):
 def save_after_two_steps(loader):
     """Return the row IDs of the step after the checkpoint."""
     next(islice(loader, 1, None))
-    loader.save_checkpoint().result()
+    save_progress(loader).result()
     return take_one_step(loader)
 
 

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from exactstream import Loader, Source, build_index
 from exactstream.storage.posix import PosixStore
+from tests.support.progress import save_progress
 
 
 def build_and_confirm(*locations, build=build_index, **options):
@@ -82,5 +83,5 @@ def read_keys(sources="index", checkpoint_location=None, step_count=None, **sour
     with Loader(sources, global_batch_size=64, **options) as loader:
         texts = [row["text"] for batch in islice(loader, step_count) for row in batch.rows]
         if checkpoint_location:
-            loader.save_checkpoint().result()
+            save_progress(loader).result()
     return {text[2 : text.index(">>")] for text in texts}

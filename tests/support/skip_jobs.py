@@ -7,13 +7,14 @@ from exactstream.checkpoint.history import read_retained
 from exactstream.checkpoint.log import append_record, read_last_record
 from exactstream.checkpoint.records import ExpiryRecord
 from exactstream.storage import open_store
+from tests.support.progress import save_progress
 
 
 def run_steps(arguments, step_count=None, **changes):
     """Return the row IDs by step, and a checkpoint after them."""
     with Loader(**arguments | changes) as loader:
         steps = {batch.step: batch.row_ids for batch in islice(loader, step_count)}
-        return steps, loader.save_checkpoint().result()
+        return steps, save_progress(loader).result()
 
 
 def skip_steps(arguments, checkpoint, steps, **keywords):

@@ -13,6 +13,7 @@ from prometheus_client import CollectorRegistry, start_http_server
 from exactstream import Loader, PackingOptions, Source, TransformFactory
 from exactstream.integrations.prometheus import LoaderCollector
 from tests.support.loader_jobs import wait_until
+from tests.support.progress import save_progress
 
 STEP_SECONDS = 0.2
 
@@ -130,4 +131,4 @@ class StalledJob:
             self._arrivals.release()
             self._releases[rank].acquire()
             if step % 20 == 0:
-                loader.save_checkpoint()
+                save_progress(loader)

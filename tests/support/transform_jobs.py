@@ -7,6 +7,7 @@ from itertools import islice
 
 from exactstream import Loader, iterate_bad_rows, list_checkpoints
 from exactstream.errors import CheckpointError, CheckpointOutcomeUnknownError, CoordinationError
+from tests.support.progress import save_progress
 
 
 class TransformJob:
@@ -30,7 +31,7 @@ class TransformJob:
                     step_row_ids[batch.step].extend(batch.row_ids * (worker < world_size))
                     # If the run ends during a commit, the next step raises the cause.
                     with suppress(CheckpointOutcomeUnknownError):
-                        loader.save_checkpoint().result()
+                        save_progress(loader).result()
 
         with ThreadPoolExecutor(len(workers)) as executor:
             futures = [executor.submit(run_worker, worker) for worker in range(len(workers))]

@@ -19,6 +19,7 @@ from exactstream.errors import ConfigurationError, DataError
 from exactstream.formats import megatron, token_array
 from exactstream.index import open_index
 from exactstream.storage import open_store
+from tests.support.progress import save_progress
 from tests.token_formats.files import (
     EOS_TOKEN_ID,
     describe_value,
@@ -139,7 +140,7 @@ def test_rows_keep_their_types_through_a_resume_on_s3(bucket, name):
         with Loader(index, global_batch_size=1, checkpoint_location=f"{bucket.url}/job") as loader:
             for batch in islice(loader, step_count):
                 rows[batch.row_ids[0]] = describe_value(batch.rows[0])
-            loader.save_checkpoint().result()
+            save_progress(loader).result()
     assert rows == dict(enumerate(LIBRARY_ROWS[name]))
 
 

@@ -19,6 +19,7 @@ from exactstream.errors import DataError
 from exactstream.index import open_index
 from exactstream.storage import Store, open_store
 from tests.support.consume_job import ConsumeJob
+from tests.support.progress import save_progress
 from tests.token_formats import files
 
 ROW_COUNT = 1500
@@ -123,7 +124,7 @@ def test_resume_reads_only_open_blocks(corpus):
     with Loader(corpus.index_location, **arguments | {"prefetch_rows": 200}) as loader:
         for _ in range(600):
             next(loader)
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
         first_byte_count = loader.get_metrics().bytes_read
     with Loader(corpus.index_location, **arguments) as loader:
         assert next(loader).step == 600

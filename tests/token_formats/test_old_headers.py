@@ -9,6 +9,7 @@ from exactstream import Loader, TokenFileOptions, build_index
 from exactstream.errors import ConfigurationError
 from exactstream.formats import token_array
 from exactstream.index.row_digests import RowHasher
+from tests.support.progress import save_progress
 from tests.token_formats.test_writers import encode_llm_c_header
 
 TOKENS = np.arange(1000, 3000, dtype="<u2")
@@ -48,7 +49,7 @@ def test_existing_job_keeps_its_rows(tmp_path, monkeypatch):
     # The job starts while the header is invisible, as it was to the release that built the index.
     (path := tmp_path / "data/b.bin").rename(tmp_path / "b.bin")
     with Loader(index_directory, **options) as loader:
-        loader.save_checkpoint().result()
+        save_progress(loader).result()
     (tmp_path / "b.bin").rename(path)
     with Loader(index_directory, **options) as loader:
         token_count = sum(len(row["token_ids"]) for batch in loader for row in batch.rows)

@@ -16,6 +16,7 @@ from exactstream import (
     build_index,
     iterate_bad_rows,
 )
+from tests.support.progress import save_progress
 from tests.token_formats.files import EOS_TOKEN_ID, generate_documents
 from tests.token_formats.test_packing import (
     add_labels,
@@ -46,7 +47,7 @@ def test_checkpoint_of_stored_tokens_identifies_the_changed_rows(tmp_path, has_p
     def read_steps(step_count, **changes):
         with Loader(sources, **JOB, **changes, checkpoint_location=tmp_path / "job") as loader:
             batches = list(islice(loader, step_count))
-            loader.save_checkpoint().result()
+            save_progress(loader).result()
         pairs = (pair for b in batches for pair in zip(b.source_names, b.rows, strict=True))
         return [sequence for name, sequence in pairs if name == "a"]
 

@@ -34,12 +34,12 @@ def time_reopening(
             stack.enter_context(closing(peer))
         loader = Loader(**arguments, rank=rank, world_size=world_size)
         with suppress(ConnectionError, CheckpointError), loader:
-            list(itertools.islice(loader, 3))
-            loader.save_checkpoint().result()
+            *_, batch = itertools.islice(loader, 3)
+            loader.save_checkpoint(after_batch=batch).result()
             for peer in peers:
                 os.killpg(peer.pid, signal_number)
             if ending == "exception, checkpoint pending":
-                loader.save_checkpoint()
+                loader.save_checkpoint(after_batch=batch)
             start_time = time.monotonic()
             if ending != "close":
                 raise ConnectionError("the collective operation failed")

@@ -123,7 +123,7 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
             )
         if self._checkpoints.state is None:  # A load asks only for the keys.
             return create_state_dict(None)
-        return self.loader.state_dict()
+        return self.loader.state_dict(after_batch=self._reader.batch)
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         """Call `Loader.load_state_dict`. The trainer does so in every process, at a resume."""

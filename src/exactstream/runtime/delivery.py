@@ -113,8 +113,8 @@ class StepDelivery:
         if self.boundary_before_step:
             raise ConfigurationError(
                 f"an exception interrupted next() while it was delivering step {self.next_step}. "
-                "Call save_checkpoint, and resume with a new Loader, which delivers that step. "
-                "To stop from a signal handler, call request_stop instead of raising"
+                "Save after the last trained batch, and resume with a new Loader, which delivers "
+                "that step. To stop from a signal handler, call request_stop instead of raising"
             )
         stall_seconds, start_time = self._waits = self._waits[0], time.monotonic()
         entry = self.training_start_time = None

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
+from exactstream.batch import Batch
 from exactstream.checkpoint.records import Checkpoint
 from exactstream.errors import CheckpointError, CheckpointOutcomeUnknownError, format_message
 from exactstream.loader import Loader
@@ -89,6 +90,7 @@ class _TrainingLoop:
         self._loader = loader
         self._barrier = barrier
         self._write_event = writer.write_event
+        self._last_batch: Batch | None = None
         self._step_count = loader.resumed_checkpoint.step if loader.resumed_checkpoint else 0
         self._requested_step = self._step_count
         self._dropped_epoch_count = 0
@@ -140,6 +142,7 @@ class _TrainingLoop:
         if batch is None:
             self._write_event(events.DataEnded())
             return False
+        self._last_batch = batch
         self._write_event(
             consumer_events.create_batch_event(
                 batch, wait_seconds, self._settings, with_digests=self._options.with_digests
@@ -167,7 +170,9 @@ class _TrainingLoop:
         model_save: Future[None] | None = Future() if is_deferred else None
         self._write_event(events.CheckpointRequested(step=step, is_deferred=is_deferred))
         start_time = time.perf_counter()
-        future = self._loader.save_checkpoint({"step": step}, commit_after=model_save)
+        future = self._loader.save_checkpoint(
+            {"step": step}, after_batch=self._last_batch, commit_after=model_save
+        )
         self._last_save = future
         self._pending_steps.add(step)
         future.add_done_callback(partial(self._log_outcome, step, time.perf_counter() - start_time))

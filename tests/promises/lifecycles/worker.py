@@ -113,6 +113,7 @@ def consume_batches(loader, arguments, recorder, wait_start_times):
 
     resumed = client.convert_result(loader.resumed_checkpoint, records.SavedCheckpoint | None)
     recorder.write_record(records.Joined(loader.run_number, resumed))
+    batch = None
     for batch in loader:
         if not arguments.packing_keywords:
             batch.rows[:] = map(str if arguments.has_transform else digest_row, batch.rows)
@@ -126,10 +127,10 @@ def consume_batches(loader, arguments, recorder, wait_start_times):
         wait_start_times.append(time.monotonic())
         if batch.step % 4 == 3:
             record_pending_save()
-            pending_saves.append(loader.save_checkpoint())
+            pending_saves.append(loader.save_checkpoint(after_batch=batch))
     record_pending_save()
     recorder.write_record(records.Ended(None))
-    pending_saves.append(loader.save_checkpoint())
+    pending_saves.append(loader.save_checkpoint(after_batch=batch))
     record_pending_save()
 
 

@@ -45,9 +45,10 @@ class CopyJob:
         sources = {self.fingerprint: Source(self.location, excluded_row_ids=row_ids, **options)}
         options = {"split_count": 4, "checkpoint_location": checkpoint_location}
         with Loader(sources, global_batch_size=512, **options) as loader:
-            keys = Counter(get_key(row) for batch in loader for row in batch.rows)
+            batches = list(loader)
+            keys = Counter(get_key(row) for batch in batches for row in batch.rows)
             if checkpoint_location:
-                loader.save_checkpoint().result()
+                loader.save_checkpoint(after_batch=batches[-1] if batches else None).result()
         return keys
 
     def check_subsets(self):

@@ -91,11 +91,14 @@ class Job:
                     split_count=4,
                     checkpoint_location=checkpoint_location,
                 ) as loader:
+                    batches = list(loader)
                     rows = [
-                        p for batch in loader for p in zip(batch.row_ids, batch.rows, strict=True)
+                        p for batch in batches for p in zip(batch.row_ids, batch.rows, strict=True)
                     ]
                     if checkpoint_location:
-                        loader.save_checkpoint().result()
+                        loader.save_checkpoint(
+                            after_batch=batches[-1] if batches else None
+                        ).result()
             except ConfigurationError as error:
                 print(error)
                 if "leave no row" in str(error):

@@ -103,6 +103,7 @@ def run_rank(job, barrier, saved_numbers, rank):
 
     try:
         with create_loader(job, rank, barrier.parties) as loader:
+            batch = None
             for batch in loader:
                 assert batch.step < MAX_STEP_COUNT, "the job does not end"
                 record = client.describe_batch(batch)
@@ -112,9 +113,9 @@ def run_rank(job, barrier, saved_numbers, rank):
                 batches.append((record, labels))
                 barrier.wait()
                 if batch.step in saved_numbers:
-                    add_snapshot(loader.save_checkpoint().result())
+                    add_snapshot(loader.save_checkpoint(after_batch=batch).result())
             if None in saved_numbers:
-                add_snapshot(loader.save_checkpoint().result())
+                add_snapshot(loader.save_checkpoint(after_batch=batch).result())
             add_snapshot(None)
     except BaseException:
         barrier.abort()
