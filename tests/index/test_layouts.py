@@ -386,7 +386,6 @@ def write_overwritten_paimon_partition(corpus, file_prefix):
     corpus.write_json("snapshot/snapshot-3", {"totalRecordCount": 10})
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the prefix must be data-")
 def test_overwritten_paimon_partition_with_a_file_prefix_is_refused(corpus, index_directory):
     write_overwritten_paimon_partition(corpus, "part-")
     with pytest.raises(ConfigurationError, match="Paimon table"):

@@ -8,8 +8,7 @@ import json
 import re
 import shlex
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
-from dataclasses import dataclass
+from collections.abc import Callable, Collection, Iterator, Mapping
 from functools import cache, partial
 from typing import Any
 from urllib.parse import unquote
@@ -17,56 +16,16 @@ from urllib.parse import unquote
 from exactstream.errors import ConfigurationError, DataError, ExactStreamError
 from exactstream.index.selection.commands import format_index_command
 from exactstream.index.selection.delta_log import read_delta_snapshot
+from exactstream.index.selection.energon import read_energon_dataset
 from exactstream.index.selection.globs import collect_directories, iterate_directories
+from exactstream.index.selection.table_directory import TableDirectory
 from exactstream.storage import Store
 from exactstream.threads import map_requests
 
 _PAIMON_UPDATE_OPTIONS = ("deletion-vectors.enabled", "data-evolution.enabled")
 
 
-@dataclass
-class _Table:
-    """A directory with a manifest.
-
-    Attributes:
-        prefix: Its path in `store`, which is empty or ends with a slash.
-        file_sizes: The size of every file below it, by path relative to it.
-    """
-
-    store: Store
-    prefix: str
-    index_location: str
-    file_sizes: dict[str, int]
-
-    @property
-    def location(self) -> str:
-        return f"{self.store.location}/{self.prefix}".removesuffix("/")
-
-    def read_file(self, path: str) -> bytes:
-        return self.store.read_object(self.prefix + path)
-
-    def list_names(self, directory: str) -> list[str]:
-        return [path[len(directory) :] for path in self.file_sizes if path.startswith(directory)]
-
-    def subtract_current_paths(self, current_paths: Collection[str]) -> set[str]:
-        """Return all other paths. Raises `DataError` if one of `current_paths` does not exist."""
-        if missing_paths := sorted(set(current_paths) - self.file_sizes.keys()):
-            raise DataError(
-                f"the manifest of {self.location} lists {len(current_paths)} files, of which "
-                f"{len(missing_paths)} do not exist, such as {missing_paths[0]!r}. Complete the "
-                "copy, or list the files to index with paths (--paths-from)"
-            )
-        return self.file_sizes.keys() - current_paths
-
-    def create_export_error(self, description: str, spark_format: str) -> ConfigurationError:
-        return ConfigurationError(
-            f"{self.location} is {description}, so its files differ from its current rows. Export "
-            f"the rows and index the export. In Spark: spark.read.format({spark_format!r})"
-            f".load({self.location!r}).write.parquet({self.location + '-export'!r})"
-        )
-
-
-def _read_delta_table(table: _Table) -> set[str]:
+def _read_delta_table(table: TableDirectory) -> set[str]:
     names = table.list_names("_delta_log/")
     snapshot = read_delta_snapshot(table.store, f"{table.prefix}_delta_log/", names)
     if feature := snapshot.unsupported_feature:
@@ -79,7 +38,7 @@ def parse_split_names(data: bytes) -> list[str]:
     return list(map(str, json.loads(data)["splits"]))
 
 
-def _read_saved_directory(table: _Table) -> set[str]:
+def _read_saved_directory(table: TableDirectory) -> set[str]:
     """Saving a `DatasetDict` again leaves the directories of the splits that it no longer has."""
     paths = _read_saved_dataset(table)
     if "dataset_dict.json" in table.file_sizes:
@@ -91,7 +50,7 @@ def _read_saved_directory(table: _Table) -> set[str]:
     return paths
 
 
-def _read_saved_dataset(table: _Table) -> set[str]:
+def _read_saved_dataset(table: TableDirectory) -> set[str]:
     names = {path for path in table.file_sizes if "/" not in path}
     if not names >= {"state.json", "dataset_info.json"}:
         return set()  # Another program wrote this state.json.
@@ -100,7 +59,7 @@ def _read_saved_dataset(table: _Table) -> set[str]:
     return names & table.subtract_current_paths([file["filename"] for file in files])
 
 
-def _read_spark_sink(table: _Table) -> set[str]:
+def _read_spark_sink(table: TableDirectory) -> set[str]:
     """Read the log of a streaming query, in which a `.compact` file replaces all earlier ones."""
     names = [n for n in table.list_names("_spark_metadata/") if re.fullmatch(r"\d+(\.compact)?", n)]
     current_paths = set()
@@ -115,7 +74,7 @@ def _read_spark_sink(table: _Table) -> set[str]:
     return table.subtract_current_paths(current_paths)
 
 
-def _read_iceberg_metadata(table: _Table) -> dict[str, Any]:
+def _read_iceberg_metadata(table: TableDirectory) -> dict[str, Any]:
     """Return the metadata files that may be the current one, by name."""
 
     @cache
@@ -168,7 +127,7 @@ def _list_stale_iceberg_columns(metadata: Any) -> list[str]:
     return sorted({name for i in schema_ids for _, name in schemas[i] - current_fields})
 
 
-def _has_iceberg_files(table: _Table, metadata: Any, paths: Collection[str]) -> bool:
+def _has_iceberg_files(table: TableDirectory, metadata: Any, paths: Collection[str]) -> bool:
     """Return whether the latest snapshot has as many files and bytes as `paths`."""
     if columns := _list_stale_iceberg_columns(metadata):
         description = f"an Iceberg table with the dropped or renamed columns {columns}"
@@ -181,7 +140,7 @@ def _has_iceberg_files(table: _Table, metadata: Any, paths: Collection[str]) -> 
     return totals == [len(paths), sum(table.file_sizes[path] for path in paths)]
 
 
-def _read_iceberg_table(table: _Table) -> set[str]:
+def _read_iceberg_table(table: TableDirectory) -> set[str]:
     """Accept a table whose directory has only the files of its latest snapshot."""
     candidates = _read_iceberg_metadata(table)
     paths = [
@@ -213,7 +172,7 @@ def _read_iceberg_table(table: _Table) -> set[str]:
     )
 
 
-def _read_hudi_table(table: _Table) -> set[str]:
+def _read_hudi_table(table: TableDirectory) -> set[str]:
     """Accept a table in which each file group is one committed base file."""
     timeline = " ".join(table.list_names(".hoodie/"))
     pending_instants = set(re.findall(r"(\d+)\.(?:\w+\.)?(?:inflight|requested)", timeline))
@@ -230,7 +189,7 @@ def _read_hudi_table(table: _Table) -> set[str]:
     return table.subtract_current_paths([match[0] for match in base_files])
 
 
-def _count_parquet_rows(table: _Table, path: str) -> int:
+def _count_parquet_rows(table: TableDirectory, path: str) -> int:
     """Return 0 for a file without a valid footer, which the scan reports as damaged."""
     import pyarrow.parquet
 
@@ -244,7 +203,7 @@ def _count_parquet_rows(table: _Table, path: str) -> int:
     return int(pyarrow.parquet.read_metadata(pyarrow.BufferReader(footer)).num_rows)
 
 
-def _read_paimon_table(table: _Table) -> set[str]:
+def _read_paimon_table(table: TableDirectory) -> set[str]:
     """Accept an append table whose files have as many rows as its latest snapshot."""
 
     def list_paths(prefix: str) -> list[str]:
@@ -274,7 +233,7 @@ def _read_paimon_table(table: _Table) -> set[str]:
 
 # The writer, the path of a manifest object below the table's directory, and the function that
 # returns the table's paths that are not current data.
-_MANIFEST_TYPES: dict[str, tuple[str, Callable[[_Table], set[str]]]] = {
+_MANIFEST_TYPES: dict[str, tuple[str, Callable[[TableDirectory], set[str]]]] = {
     "Delta": (r"_delta_log/\d{20}\.[^/]+", _read_delta_table),
     "save_to_disk": (r"(?:state|dataset_dict)\.json", _read_saved_directory),
     "Spark": (r"_spark_metadata/\d+(?:\.compact)?", _read_spark_sink),
@@ -282,6 +241,7 @@ _MANIFEST_TYPES: dict[str, tuple[str, Callable[[_Table], set[str]]]] = {
         r"metadata/(?:v\d+|\d+-[0-9a-f-]{36})(?:\.gz)?\.metadata\.json",
         _read_iceberg_table,
     ),
+    "Energon": (r"\.nv-meta/split\.(?:yaml|json)", read_energon_dataset),
     "Hudi": (r"(?<!\.hoodie/metadata/)\.hoodie/hoodie\.properties", _read_hudi_table),
     "Paimon": (r"manifest/manifest-list-[0-9a-f-]{36}-\d+", _read_paimon_table),
 }
@@ -293,7 +253,10 @@ _MANIFEST_PATH = re.compile(
 
 
 def find_superseded_paths(
-    store: Store, file_sizes: Mapping[str, int], selected_paths: Iterable[str], index_location: str
+    store: Store,
+    file_sizes: Mapping[str, int],
+    selected_paths: Collection[str],
+    index_location: str,
 ) -> dict[str, str]:
     """Return the paths that a manifest omits, each with the name of the manifest's writer.
 
@@ -320,7 +283,11 @@ def find_superseded_paths(
             sizes_by_prefix[prefix][path[len(prefix) :]] = size
     superseded_paths: dict[str, str] = {}
     for prefix, sizes in sizes_by_prefix.items():
-        table, writer = _Table(store, prefix, index_location, sizes), writers[prefix]
+        selected = {path for path in sizes if prefix + path in selected_paths}
+        table, writer = (
+            TableDirectory(store, prefix, index_location, sizes, selected),
+            writers[prefix],
+        )
         try:
             superseded_paths |= {
                 prefix + path: writer for path in _MANIFEST_TYPES[writer][1](table)

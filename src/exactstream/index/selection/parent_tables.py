@@ -1,9 +1,10 @@
-"""Applies the manifests of tables of which the data location holds only some partitions."""
+"""Applies the manifests of tables of which the data location holds only some directories."""
 
 import re
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 from posixpath import basename, dirname, join
 
@@ -12,12 +13,14 @@ from exactstream.formats.registry import find_format_by_extension
 from exactstream.index.selection.globs import group_paths
 from exactstream.index.selection.manifests import find_superseded_paths
 from exactstream.storage import StorageOptions, Store, open_store
+from exactstream.storage.location_config import select_location_options
+from exactstream.storage.urls import parse_url
 
+_ENERGON_DIRECTORY = ".nv-meta"  # Its shards can be in any subdirectory.
 _MANIFEST_DIRECTORIES = ("_delta_log", "_spark_metadata", ".hoodie", "metadata")
-# Partitions, the data directory of an Iceberg table, or both.
-_TABLE_SUBDIRECTORY = re.compile(r"(data/)?([^/=]+=[^/]*/)*")
+# The data directory of an Iceberg table, partitions, and a bucket of a Paimon table.
+_TABLE_SUBDIRECTORY = re.compile(r"(data/)?([^/=]+=[^/]*/)*(?P<bucket>bucket-\w+/)?")
 _ICEBERG_FILE = re.compile(r"data/\d[^/]*-[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
-_PAIMON_FILE = re.compile(r"([^/=]+=[^/]*/)*bucket-\d+/data-[0-9a-f-]{36}-\d+\.")
 
 
 def find_superseded_in_parents(
@@ -28,32 +31,41 @@ def find_superseded_in_parents(
     options: StorageOptions | None,
 ) -> dict[str, str]:
     """Like `find_superseded_paths`, for the manifests that a listing of `store` does not show."""
-    tables: dict[str, dict[str, str]] = defaultdict(dict)  # Paths in each table, by selected path.
+    # For each parent, the selected directories, each with its prefix in that parent.
+    parents: dict[str, dict[str, str]] = defaultdict(dict)
     hudi_directories = {dirname(p) for p in all_paths if ".hoodie_partition_metadata" in p}
-    paths = (
-        path
-        for path in selected_paths
-        if find_format_by_extension(path) == "parquet" or basename(path).startswith("part-")
-    )
     listed_prefixes = tuple(f"{location}/" for location in _list_aliases(store, ""))
-    for directory, group in group_paths(paths, dirname).items():
+    groups = group_paths(selected_paths, dirname)
+    for directory in groups:
         for location in _list_aliases(store, directory):
             for parent, prefix in _iterate_parents(location):
-                is_partition = (
-                    _TABLE_SUBDIRECTORY.fullmatch(prefix)
-                    or directory in hudi_directories
-                    or _PAIMON_FILE.match(prefix + basename(group[-1]))
-                )
-                if is_partition and not f"{parent}/".startswith(listed_prefixes):
-                    tables[parent].update((path, prefix + basename(path)) for path in group)
+                if not f"{parent}/".startswith(listed_prefixes):
+                    parents[parent][directory] = prefix
+    options = options or StorageOptions()
+    if store.is_remote:  # An entry of `location_configs` may cover only the data location.
+        options = select_location_options(parse_url(store.unredacted_location), options)
     superseded_paths: dict[str, str] = {}
-    for location, table_paths in tables.items():
-        with closing(open_store(location, options)) as table_store:
-            if _is_table(table_store, table_paths.values()):
-                sizes, paths_in_table = dict(table_store.list_objects()), table_paths.values()
-                writers = find_superseded_paths(table_store, sizes, paths_in_table, index_location)
-                superseded_paths |= {p: writers[q] for p, q in table_paths.items() if q in writers}
+    for location, prefixes in parents.items():
+        paths = {p: prefix + basename(p) for key, prefix in prefixes.items() for p in groups[key]}
+        partition_paths = {
+            path: paths[path]
+            for directory, prefix in prefixes.items()
+            if _TABLE_SUBDIRECTORY.fullmatch(prefix) or directory in hudi_directories
+            for path in filter(_may_be_table_file, groups[directory])
+        }
+        with closing(open_store(location, options)) as parent_store:
+            if partition_paths and _is_table(parent_store, partition_paths.values()):
+                paths = partition_paths
+            elif not _is_energon_dataset(location, options):
+                continue
+            sizes = dict(parent_store.list_objects())
+            writers = find_superseded_paths(parent_store, sizes, {*paths.values()}, index_location)
+            superseded_paths |= {p: writers[q] for p, q in paths.items() if q in writers}
     return superseded_paths
+
+
+def _may_be_table_file(path: str) -> bool:
+    return find_format_by_extension(path) == "parquet" or basename(path).startswith("part-")
 
 
 def _list_aliases(store: Store, directory: str) -> list[str]:
@@ -85,16 +97,12 @@ def _is_table(store: Store, paths: Collection[str]) -> bool:
     )
     if is_plain_data and "parquet" not in map(find_format_by_extension, paths):
         return False
-    directories = _MANIFEST_DIRECTORIES + ("manifest",) * any(map(_PAIMON_FILE.match, paths))
+    has_bucket = any((m := _TABLE_SUBDIRECTORY.match(path)) and m["bucket"] for path in paths)
+    if store.location.startswith("gs://"):
+        store.get_object_size(min(paths))  # An error page then cannot pass for a listing.
+    directories = _MANIFEST_DIRECTORIES + ("manifest",) * has_bucket
     try:
-        if store.location.startswith("gs://"):
-            store.get_object_size(min(paths))  # An error page then cannot pass for a listing.
-        return any(
-            directory != "metadata" or name.endswith(".metadata.json")
-            for directory in directories
-            if store.is_remote or _may_hold_manifest(Path(store.location, directory))
-            for name, _ in store.list_objects(directory)
-        )
+        return _has_manifest(store, directories)
     except OSError as error:
         if not re.search(r"HTTP 40[13]|Permission denied", str(error)):
             raise
@@ -104,3 +112,26 @@ def _is_table(store: Store, paths: Collection[str]) -> bool:
             f"{error}. That directory may be a table whose manifest omits some of the selected "
             "files. Permit listing it, or list the files to index with paths (--paths-from)"
         ) from None
+
+
+def _is_energon_dataset(location: str, options: StorageOptions) -> bool:
+    """Credentials or a gateway may cover only the data location, so a denial is not retried."""
+
+    def find_manifest(options: StorageOptions) -> bool:
+        with closing(open_store(location, options)) as store:
+            return _has_manifest(store, [_ENERGON_DIRECTORY])
+
+    try:
+        return find_manifest(replace(options, retry_timeout_seconds=0))
+    except OSError as error:
+        is_denied = re.search(r"HTTP 40[0-5]|Permission denied", str(error))
+    return not is_denied and find_manifest(options)
+
+
+def _has_manifest(store: Store, directories: Iterable[str]) -> bool:
+    return any(
+        directory != "metadata" or name.endswith(".metadata.json")
+        for directory in directories
+        if store.is_remote or _may_hold_manifest(Path(store.location, directory))
+        for name, _ in store.list_objects(directory)
+    )

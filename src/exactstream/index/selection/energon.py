@@ -1,0 +1,49 @@
+"""Reads the splits of a Megatron Energon dataset. See journal/energon-splits.md."""
+
+from collections.abc import Iterable, Iterator
+
+from exactstream.errors import ConfigurationError
+from exactstream.index.selection.globs import iterate_directories
+from exactstream.index.selection.table_directory import TableDirectory
+
+_SPLIT_PATHS = (".nv-meta/split.yaml", ".nv-meta/split.json")  # Energon reads the first.
+
+
+def read_energon_dataset(table: TableDirectory) -> set[str]:
+    """Return the paths outside the `train` split, unless the selection has no path of that split.
+
+    Raises:
+        ConfigurationError: The manifest excludes single samples of a shard that would be indexed.
+    """
+    import yaml
+
+    try:
+        splits = yaml.safe_load(table.read_file(next(filter(table.file_sizes.get, _SPLIT_PATHS))))
+    except (yaml.YAMLError, StopIteration) as error:
+        raise ValueError(f"{_SPLIT_PATHS[0]} is empty or no valid YAML") from error
+    excluded_names = set(_expand_names(splits.get("exclude") or ()))
+    training_paths = set(_expand_names(splits["split_parts"].get("train") or ()))
+    if training_paths.isdisjoint(table.selected_paths):
+        other_paths = excluded_names
+    else:
+        other_paths = table.file_sizes.keys() - (training_paths - excluded_names)
+    indexed_paths = table.selected_paths - other_paths
+    for name in sorted(excluded_names):
+        if paths := indexed_paths.intersection(prefix[:-1] for prefix in iterate_directories(name)):
+            raise ConfigurationError(
+                f"the Energon dataset {table.location} excludes single samples, such as {name!r}, "
+                f"but an index has whole files. Leave {min(paths)!r} out with exclude (--exclude), "
+                "or list the shards with paths (--paths-from) and pass the samples' row IDs as "
+                "excluded_row_ids"
+            )
+    return other_paths
+
+
+def _expand_names(names: Iterable[str]) -> Iterator[str]:
+    for name in names:
+        if "{" in name:
+            from braceexpand import braceexpand
+
+            yield from braceexpand(name)
+        else:
+            yield name

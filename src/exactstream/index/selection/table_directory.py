@@ -1,0 +1,52 @@
+"""A directory whose writer records which of its files are current."""
+
+from collections.abc import Collection
+from dataclasses import dataclass
+
+from exactstream.errors import ConfigurationError, DataError
+from exactstream.storage import Store
+
+
+@dataclass
+class TableDirectory:
+    """A directory with a manifest. All paths are relative to it.
+
+    Attributes:
+        prefix: Its path in `store`, which is empty or ends with a slash.
+        index_location: For the command in a refusal.
+        file_sizes: The size of every file below it.
+        selected_paths: The files that would be indexed without the manifest.
+    """
+
+    store: Store
+    prefix: str
+    index_location: str
+    file_sizes: dict[str, int]
+    selected_paths: set[str]
+
+    @property
+    def location(self) -> str:
+        return f"{self.store.location}/{self.prefix}".removesuffix("/")
+
+    def read_file(self, path: str) -> bytes:
+        return self.store.read_object(self.prefix + path)
+
+    def list_names(self, directory: str) -> list[str]:
+        return [path[len(directory) :] for path in self.file_sizes if path.startswith(directory)]
+
+    def subtract_current_paths(self, current_paths: Collection[str]) -> set[str]:
+        """Return all other paths. Raises `DataError` if one of `current_paths` does not exist."""
+        if missing_paths := sorted(set(current_paths) - self.file_sizes.keys()):
+            raise DataError(
+                f"the manifest of {self.location} lists {len(current_paths)} files, of which "
+                f"{len(missing_paths)} do not exist, such as {missing_paths[0]!r}. Complete the "
+                "copy, or list the files to index with paths (--paths-from)"
+            )
+        return self.file_sizes.keys() - current_paths
+
+    def create_export_error(self, description: str, spark_format: str) -> ConfigurationError:
+        return ConfigurationError(
+            f"{self.location} is {description}, so its files differ from its current rows. Export "
+            f"the rows and index the export. In Spark: spark.read.format({spark_format!r})"
+            f".load({self.location!r}).write.parquet({self.location + '-export'!r})"
+        )
