@@ -1,6 +1,8 @@
 """With an elastic batch size, every history of worker counts has the same sequence of items."""
 
+import itertools
 import math
+import sys
 from collections import Counter
 from functools import cache
 
@@ -120,3 +122,12 @@ def test_each_step_has_about_the_share_of_each_source(period):
         for step_sources in sources[: 40 * batch_size].reshape(-1, batch_size):
             errors = np.bincount(step_sources, minlength=6) - batch_size * weights / 100
             assert abs(errors).max() < 8
+
+
+if __name__ == "__main__":  # A campaign: python -m tests.order.test_elastic_batch_size 60 600
+    first_seeds = range(int(sys.argv[1]), int(sys.argv[2]), 60)
+    for seed, is_packed in itertools.product(first_seeds, [False, True]):
+        for order_version, is_mixture in itertools.product([1, 2, 3, 4], [False, True]):
+            test_resizes_keep_the_sequence(order_version, is_packed, is_mixture, seed)
+        with pytest.MonkeyPatch.context() as monkeypatch:
+            test_schedules_count_target_items_through_switches(is_packed, monkeypatch, seed)

@@ -146,7 +146,9 @@ def check_consumed_weights(
     skipped_steps: Sequence[tuple[int, int]],
 ) -> None:
     """Apply `_check_consumed_steps` to the weights. `history` and `step` are in schedule steps."""
-    _check_consumed_steps(partial(_pair_weights, settings), history, step, skipped_steps)
+    is_elastic = any(saved.is_elastic for saved in history.values())
+    note = ". With ElasticBatchSize, this schedule counts target rows as one step" * is_elastic
+    _check_consumed_steps(partial(_pair_weights, settings), history, step, skipped_steps, note)
 
 
 def _check_consumed_steps(
@@ -154,6 +156,7 @@ def _check_consumed_steps(
     history: dict[int, JobSettings],
     step: int,
     skipped_steps: Sequence[tuple[int, int]],
+    note: str = "",
 ) -> None:
     """Raise `ConfigurationError` if a schedule has other values before `step` than the job had.
 
@@ -177,7 +180,7 @@ def _check_consumed_steps(
                     raise ConfigurationError(
                         f"the schedule of {name} rewrites consumed steps: it has {value:.15g} at "
                         f"step {checked_step}, which ran with {values[0]:.15g}. Keep the values "
-                        f"before step {step}, where the checkpoint resumes"
+                        f"before step {step}, where the checkpoint resumes{note}"
                     )
 
 
