@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from io import BytesIO
 from typing import Any
@@ -122,6 +122,27 @@ def decode_line(line: bytes) -> Row:
     return value
 
 
+def decode_lines(lines: Sequence[bytes]) -> DecodedRows:
+    """Apply `decode_line` to each of `lines`."""
+    if max(map(len, lines), default=0) > _MAX_UNCHECKED_LINE_BYTES:
+        return map_values(decode_line, lines)
+    return _decode_short_lines(lines, lambda indices: (lines[index] for index in indices))
+
+
+def _decode_short_lines(
+    lines: Iterable[bytes], select_lines: Callable[[list[int]], Iterable[bytes]]
+) -> DecodedRows:
+    """Call jiter directly, and `decode_line` only for the lines that it gives no dict for."""
+    values, errors = map_values(from_json, lines)
+    if not _ROW_TYPES.issuperset(map(type, values)):
+        indices = [index for index, value in enumerate(values) if type(value) is not dict]
+        retried_values, errors = map_values(decode_line, select_lines(indices))
+        for index, value in zip(indices, retried_values, strict=True):
+            values[index] = value
+        errors = {indices[offset]: error for offset, error in errors.items()}
+    return values, errors
+
+
 def _decode_rejected_line(line: bytes) -> Any:
     """Accept the escaped lone surrogates that `json.dumps` writes and jiter rejects."""
     import json
@@ -170,16 +191,9 @@ class JsonLinesDecoder:
         return self if is_plain else self._checked_codec
 
     def decode_rows(self, rows: RowTable) -> DecodedRows:
-        """Call jiter directly, and `decode_line` only for the lines that it gives no dict for."""
-        values, errors = map_values(from_json, rows.iterate_bytes())
-        if not _ROW_TYPES.issuperset(map(type, values)):
-            indices = [index for index, value in enumerate(values) if type(value) is not dict]
-            lines = rows.take_rows(np.array(indices)).iterate_bytes()
-            retried_values, errors = map_values(decode_line, lines)
-            for index, value in zip(indices, retried_values, strict=True):
-                values[index] = value
-            errors = {indices[offset]: error for offset, error in errors.items()}
-        return values, errors
+        return _decode_short_lines(
+            rows.iterate_bytes(), lambda indices: rows.take_rows(np.array(indices)).iterate_bytes()
+        )
 
     def encode_rows(self, block: Block, payload: Payload) -> list[bytes]:
         columns, lines = self._options.columns, self.extract_lines(block, payload)

@@ -5,8 +5,8 @@ before it. It depends on neither the file's path and compression, nor its blocks
 """
 
 import re
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
-from functools import cache
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import cache, partial
 from itertools import repeat
 from typing import Any, NamedTuple
 
@@ -15,19 +15,19 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from exactstream.formats.base import Block, BlockDecoder, FileRecord, Payload, ReadOptions
-from exactstream.formats.json_rows import WHITESPACE, JsonLinesDecoder, decode_line
+from exactstream.formats.json_rows import WHITESPACE, JsonLinesDecoder, decode_lines
 from exactstream.formats.registry import load_format, remove_extension
 from exactstream.formats.sized_rows import SampleDecoder
 from exactstream.formats.token_blocks import TokenLayout
-from exactstream.index.row_keys import (
-    CONTENT_KEY,
-    KeyWriter,
-    compute_value_digests,
-)
+from exactstream.index.row_keys import CONTENT_KEY, KeyWriter
+from exactstream.index.value_digests import BAD_ROW, ROW_ERRORS, compute_value_digests
 from exactstream.storage import Store
 
 # `sample_digest` covers the rows whose index has at most this many significant bits.
 _SIGNIFICANT_BITS = 8
+# A batch amortizes the NumPy calls, while its decoded rows stay in the CPU cache.
+_BATCH_BYTES = 1 << 20
+_BATCH_ROW_COUNT = 4096
 
 _encode_row = msgspec.msgpack.Encoder(enc_hook=np.ndarray.tobytes).encode
 
@@ -70,14 +70,24 @@ class RowHasher:
         self._key_writer = KeyWriter(self._key_store) if self._key_store else None
         self._sample: list[int] = []
         self._next_sampled_index = 0
+        self._clear_batch()
+
+    def _clear_batch(self) -> None:
+        self._contents: list[bytes] = []
+        self._rows: list[Any] = []
+        self._sampled_indices: list[int] = []
+        self._unknown_indices: list[int] = []
+        self._batch_byte_count = 0
 
     def write_keys(self) -> None:
         """Complete the file's keys in `key_store`, after its last row."""
         assert self._key_writer
+        self._hash_batch()
         self._key_writer.finish_file(self.digest)
 
     def may_have_erased_rows(self, path: str) -> bool:
         """Compare the rows so far with `erased`. Their values count only with `key_store`."""
+        self._hash_batch()
         return (
             self._has_erased_value
             or not self._erased.digests.isdisjoint([*self.prefix_digests, self.digest])
@@ -86,6 +96,7 @@ class RowHasher:
 
     def get_digests(self) -> dict[str, Any]:
         """Return the fields of `IndexedFile` that the rows determine."""
+        self._hash_batch()
         row_digests = np.array([self.row_count, *self._sample], "<i8")
         return {
             "digest": self.digest,
@@ -105,52 +116,86 @@ class RowHasher:
                 dtype = codec.dtype
                 if not dtype.isnative:
                     rows = [np.frombuffer(row, dtype).byteswap().tobytes() for row in rows]
-                self.add_rows(rows, lambda index: np.frombuffer(rows[index], dtype.type))
+                self._add_rows(rows, partial(np.frombuffer, dtype=dtype.type))
             else:
-                self.add_rows(rows, lambda index: codec.decode_row(rows[index]))
+                self._add_rows(rows, codec.decode_row)
         else:
             values = next(decoder.open_blocks([(block, payload)])).rows.decode_rows()[0]
-            unknown_indices = {index for index, value in enumerate(values) if value is None}
-            self.add_rows(list(map(_encode_row, values)), values.__getitem__, unknown_indices)
+            self._add_contents(contents := list(map(_encode_row, values)))
+            if self._key_writer:
+                start = len(self._rows)
+                self._unknown_indices += (i for i, v in enumerate(values, start) if v is None)
+            self._add_values(contents, lambda indices: [values[index] for index in indices])
 
     def add_lines(self, lines: Iterable[bytes]) -> None:
         """Hash the next rows of JSON Lines."""
-        rows = list(map(bytes.rstrip, lines, repeat(WHITESPACE)))
-        self.add_rows(rows, lambda index: decode_line(rows[index]))
+        contents = list(map(bytes.rstrip, lines, repeat(WHITESPACE)))
+        self._add_contents(contents)
+        self._add_values(contents, lambda indices: _decode_lines([contents[i] for i in indices]))
 
-    def add_rows(
-        self,
-        contents: Sequence[bytes],
-        decode_row: Callable[[int], Any],
-        unknown_indices: Collection[int] = (),
-    ) -> None:
-        """Hash the file's next rows. `decode_row` takes an index into `contents`.
+    def _add_rows(self, contents: Sequence[bytes], decode_row: Callable[[bytes], Any]) -> None:
+        self._add_contents(contents)
+        self._add_values(
+            contents, lambda ids: [_try_decoding(decode_row, contents[i]) for i in ids]
+        )
 
-        The rows of `unknown_indices` could not be read, so they get no keys and match no row.
-        """
-        digest, row_count, erased_keys = self.digest, self.row_count, self._erased.value_keys
-        for index in range(len(contents)):
-            is_sampled = row_count + index == self._next_sampled_index
-            if self._key_writer or is_sampled:
-                digests = compute_value_digests(contents, index, decode_row)
-            if self._key_writer:
-                self._key_writer.add_row([] if index in unknown_indices else digests)
-                if erased_keys and not erased_keys.isdisjoint(digests[CONTENT_KEY:]):
-                    self._has_erased_value = True
-            if is_sampled:
-                self._sample.append(digests[CONTENT_KEY])
-                shift = self._next_sampled_index.bit_length() - _SIGNIFICANT_BITS
-                self._next_sampled_index += 1 << max(0, shift)
-        find_row_count = self._previous_row_counts.get
+    def _add_contents(self, contents: Sequence[bytes]) -> None:
+        digest, digests, row_counts = self.digest, [], self._previous_row_counts
         for content in contents:
-            digest = xxh3_64_intdigest(content, digest)
-            row_count += 1
-            if find_row_count(digest) == row_count:
-                self.prefix_digests.append(digest)
-            if row_count == self._next_head_row_count:
-                self.head_digests += (digest & 0xFFFFFFFF,)
-                self._next_head_row_count *= 16
-        self.digest, self.row_count = digest, row_count
+            digests.append(digest := xxh3_64_intdigest(content, digest))
+        if row_counts and not row_counts.keys().isdisjoint(digests):
+            pairs = enumerate(digests, self.row_count + 1)
+            self.prefix_digests += (key for count, key in pairs if row_counts.get(key) == count)
+        while (index := self._next_head_row_count - self.row_count - 1) < len(digests):
+            self.head_digests += (digests[index] & 0xFFFFFFFF,)
+            self._next_head_row_count *= 16
+        self.digest, self.row_count = digest, self.row_count + len(digests)
+
+    def _add_values(
+        self, contents: Sequence[bytes], decode_rows: Callable[[Sequence[int]], list[Any]]
+    ) -> None:
+        """Add the last rows to the batch, or without `key_store` only those of the sample."""
+        start, sampled_indices = self.row_count - len(contents), []
+        while (index := self._next_sampled_index) < self.row_count:
+            sampled_indices.append(index - start)
+            self._next_sampled_index += 1 << max(0, index.bit_length() - _SIGNIFICANT_BITS)
+        indices: Sequence[int] = range(len(contents))
+        if not self._key_writer:
+            indices, sampled_indices = sampled_indices, list(range(len(sampled_indices)))
+            contents = [contents[index] for index in indices]
+        self._sampled_indices += (len(self._rows) + index for index in sampled_indices)
+        self._contents += contents
+        self._rows += decode_rows(indices)
+        self._batch_byte_count += sum(map(len, contents))
+        if self._batch_byte_count >= _BATCH_BYTES or len(self._rows) >= _BATCH_ROW_COUNT:
+            self._hash_batch()
+
+    def _hash_batch(self) -> None:
+        if not self._rows:
+            return
+        digests = compute_value_digests(self._contents, self._rows)
+        self._sample += digests[self._sampled_indices, CONTENT_KEY].tolist()
+        if self._key_writer:
+            if erased_keys := self._erased.value_keys:
+                keys = digests[:, CONTENT_KEY:].ravel().tolist()
+                self._has_erased_value |= not erased_keys.isdisjoint(keys)
+            digests[self._unknown_indices] = 0  # These could not be read, so they match no row.
+            self._key_writer.add_rows(digests)
+        self._clear_batch()
+
+
+def _try_decoding(decode_row: Callable[[bytes], Any], content: bytes) -> Any:
+    try:
+        return decode_row(content)
+    except ROW_ERRORS:
+        return BAD_ROW
+
+
+def _decode_lines(lines: list[bytes]) -> list[Any]:
+    rows, errors = decode_lines(lines)
+    for index in errors:
+        rows[index] = BAD_ROW
+    return rows
 
 
 def _describe_hashed_samples(file: FileRecord) -> FileRecord:

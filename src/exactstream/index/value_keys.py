@@ -7,14 +7,10 @@ The *value keys* are those of its longest values and strings, in which other row
 See journal/shared-prompts.md.
 """
 
-import re
-from collections.abc import Sequence
-from functools import lru_cache
-from itertools import chain
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
-from xxhash import xxh3_64_intdigest
 
 from exactstream.formats.base import IntArray
 
@@ -24,118 +20,112 @@ _CANDIDATE_COUNT = 32
 _LONGEST_VALUE_COUNT = 3
 VALUE_KEY_COUNT = 2 * _LONGEST_VALUE_COUNT
 
-# A tag is the hash of a column, above `_SYSTEM_FLAG` and the kind of the value.
-_TEXT, _IDENTIFIER, _NUMBERS = range(3)
-_KIND_MASK, _SYSTEM_FLAG, _COLUMN_SHIFT = 3, 4, 3
-
-# An ID or a hash, a path or a URL, or a timestamp. A copy of a row often gets new ones.
-_match_identifier = re.compile(
-    rb"[!-~]{,72}|(?=[^/]{,72}/)[!-~]{,1024}|.{,20}\d:\d\d:\d\d.{,20}"
-).fullmatch
-_find_system_column = re.compile(r"/'(system(_?(prompt|message|instruction))?|tools)'", re.I).search
-# The groups are the paths of a message and of its list, and the name of a role's column.
-_match_message_column = lru_cache(256)(
-    re.compile(r"((.*?/)\d+/)'(?:(role|from)|value|content(?:'/\d+/'text)?)'").fullmatch
-)
-_SYSTEM_ROLES = (b"system", b"developer")
-_find_list_index = re.compile(r"/\d").search
-
-Value = tuple[bytes, str, int]
-"""The bytes, the path and type, and the length, which is 0 unless the value can be distinctive."""
+# A tag is the hash of a column, above `SYSTEM_FLAG` and the kind of the value.
+TEXT, IDENTIFIER, NUMBERS = range(3)
+KIND_MASK, SYSTEM_FLAG, COLUMN_SHIFT = 3, 4, 3
 
 
-def list_candidates(
-    values: Sequence[tuple[Value, int]], short_key: int, fallback: int
-) -> list[int]:
-    """Return the text key, and the digest and tag of each of the longest values and `fallback`.
+class Candidates(NamedTuple):
+    """Values that can be distinctive, with an array element for each.
 
-    The *text key* is the sum of `short_key` and the digests of the distinctive texts.
+    Attributes:
+        is_unlisted: Whether the value is a whole conversation, or lies outside all lists.
     """
-    candidates, system_prefixes = dict[int, tuple[int, int, int]](), tuple[str, ...]()
-    conversation_keys, conversations = dict[str, int](), set[str]()
-    for (value, column, _), digest in values:
-        if (match := _match_message_column(column)) and match[3]:
-            conversations.add(match[2])
-            if value in _SYSTEM_ROLES:
-                system_prefixes = (*system_prefixes[:_CANDIDATE_COUNT], match[1])
-        elif match:
-            conversation_keys[match[2]] = conversation_keys.get(match[2], 0) + digest & KEY_MASK
-    for column in conversations.intersection(conversation_keys):
-        # A whole conversation is a text too, which stands in for turns that are short.
-        key = conversation_keys[column]
-        candidates[key] = (1, key, _compute_column_tag(column) | _TEXT)
-    for (value, column, length), digest in values:
-        if length:
-            tag, key = _compute_column_tag(column), digest & KEY_MASK
-            if length != len(value):
-                tag |= _NUMBERS
-            elif len(values) > 1 and _match_identifier(value):
-                tag |= _IDENTIFIER
-            if column.startswith(system_prefixes):
-                tag |= _SYSTEM_FLAG
-            candidates[key] = max((length, key, tag), candidates.get(key, (0, 0, 0)))
-    if fallback:
-        candidates.setdefault(fallback, (0, fallback, _NUMBERS))
-    result, system_count = [short_key & KEY_MASK], 0
-    for _, key, tag in sorted(candidates.values(), reverse=True):
-        if tag & _KIND_MASK == _TEXT:
-            result[0] = result[0] + key & KEY_MASK
-        if not tag & _SYSTEM_FLAG or (system_count := system_count + 1) <= _LONGEST_VALUE_COUNT:
-            result += key, tag
-    if len(result) > (stop := 1 + 2 * _CANDIDATE_COUNT):
-        # A list of shared examples must not displace all of the row's own texts.
-        unlisted_keys = {
-            digest & KEY_MASK
-            for (_, column, length), digest in values
-            if length and not _find_list_index(column)
-        }.union(conversation_keys.values())
-        pairs = zip(result[stop::2], result[stop + 1 :: 2], strict=True)
-        texts = [p for p in pairs if p[0] in unlisted_keys and p[1] & _KIND_MASK == _TEXT]
-        result[stop:] = chain.from_iterable(texts[:_LONGEST_VALUE_COUNT])
+
+    rows: IntArray
+    lengths: IntArray
+    keys: IntArray
+    tags: IntArray
+    is_unlisted: NDArray[np.bool_]
+
+    def select_values(self, selection: NDArray[Any]) -> "Candidates":
+        return Candidates._make(column[selection] for column in self)
+
+
+def find_run_starts(*columns: NDArray[Any]) -> IntArray:
+    """Return the indices at which any of `columns` differs from its previous element."""
+    is_start = np.zeros(len(columns[0]), bool)
+    is_start[:1] = True
+    for column in columns:
+        is_start[1:] |= column[1:] != column[:-1]
+    return np.flatnonzero(is_start)
+
+
+def _count_in_row(rows: IntArray, mask: NDArray[np.bool_]) -> IntArray:
+    """Return how many elements of `mask` precede each one in its row. `rows` ascend."""
+    counts, starts = mask.cumsum() - mask, find_run_starts(rows)
+    result: IntArray = counts - counts[starts].repeat(np.diff(starts, append=len(rows)))
     return result
 
 
-@lru_cache(256)
-def _compute_column_tag(column: str) -> int:
-    tag = xxh3_64_intdigest(column.encode()) << _COLUMN_SHIFT & KEY_MASK
-    return tag | _SYSTEM_FLAG if _find_system_column(column) else tag
+def tabulate_candidates(candidates: Candidates, short_keys: IntArray) -> IntArray:
+    """Return each row's text key, and the key and tag of each of its longest values, or zeros.
+
+    The *text key* is the sum of the row's entry of `short_keys` and the keys of its texts.
+    """
+    if (np.diff(candidates.rows) <= 0).any():
+        rows, lengths, keys, tags, _ = candidates
+        candidates = candidates.select_values(np.lexsort([~tags, -lengths, keys, rows]))
+        starts = find_run_starts(candidates.rows, candidates.keys)
+        is_unlisted = np.logical_or.reduceat(candidates.is_unlisted, starts)
+        candidates = candidates.select_values(starts)._replace(is_unlisted=is_unlisted)
+        order = (candidates.lengths - (candidates.rows << 40)).argsort(kind="stable")
+        candidates = candidates.select_values(order[::-1])
+    text_keys, is_text = short_keys.copy(), candidates.tags & KIND_MASK == TEXT
+    np.add.at(text_keys, candidates.rows, candidates.keys * is_text)
+    if (is_system := candidates.tags & SYSTEM_FLAG != 0).any():
+        is_kept = ~is_system | (_count_in_row(candidates.rows, is_system) < _LONGEST_VALUE_COUNT)
+        candidates, is_text = candidates.select_values(is_kept), is_text[is_kept]
+    ranks = _count_in_row(candidates.rows, np.ones(len(is_text), bool))
+    if (is_surplus := ranks >= _CANDIDATE_COUNT).any():
+        # A list of shared examples must not displace all of the row's own texts.
+        is_extra = is_surplus & is_text & candidates.is_unlisted
+        extra_ranks = _count_in_row(candidates.rows, is_extra)
+        is_kept = ~is_surplus | is_extra & (extra_ranks < _LONGEST_VALUE_COUNT)
+        ranks = np.where(is_surplus, _CANDIDATE_COUNT + extra_ranks, ranks)[is_kept]
+        candidates = candidates.select_values(is_kept)
+    table = np.zeros((len(text_keys), 3 + 2 * ranks.max(initial=0)), np.int64)
+    table[:, 0] = text_keys & KEY_MASK
+    table[candidates.rows, 1 + 2 * ranks] = candidates.keys
+    table[candidates.rows, 2 + 2 * ranks] = candidates.tags
+    return table
 
 
 def select_value_keys(candidates: IntArray, row_keys: IntArray, content_keys: IntArray) -> IntArray:
-    """Return each row's own key and value keys, from the padded results of `list_candidates`."""
+    """Return each row's own key and value keys, from the keys and tags of its candidates."""
     values, tags = candidates[:, ::2].copy(), candidates[:, 1::2]
-    text_sums = (values * (tags & _KIND_MASK == _TEXT)).sum(axis=1)
+    text_sums = (values * (tags & KIND_MASK == TEXT)).sum(axis=1)
     rows = (is_present := values != 0).nonzero()[0]
     is_boilerplate, is_frequent, is_shared = _classify_values(
-        values[is_present], tags[is_present] >> _COLUMN_SHIFT, row_keys[rows], text_sums[rows]
+        values[is_present], tags[is_present] >> COLUMN_SHIFT, row_keys[rows], text_sums[rows]
     )
-    is_prompt = tags & _SYSTEM_FLAG != 0
+    is_prompt = tags & SYSTEM_FLAG != 0
     is_prompt[is_present] |= is_frequent | is_shared
     frequent_values = values[is_present][is_frequent]
     values[is_present] *= ~is_boilerplate
     order = (values == 0).argsort(axis=1, kind="stable")
     values = np.take_along_axis(values, order, axis=1)
-    kinds = np.take_along_axis(tags & _KIND_MASK, order, axis=1)
+    kinds = np.take_along_axis(tags & KIND_MASK, order, axis=1)
     is_prompt = np.take_along_axis(is_prompt, order, axis=1)
     # The key of a row's short values counts only without a distinctive one.
     values[:, 1:][values[:, 1:] == content_keys[:, None]] = 0
 
     is_preferred = (values != 0) & is_prompt[:, :1] & ~is_prompt
     # A copy gets new IDs and tokens, so those replace only a value that too many rows have.
-    can_replace = (kinds == _TEXT) | np.isin(values[:, :1], frequent_values)
+    can_replace = (kinds == TEXT) | np.isin(values[:, :1], frequent_values)
     has_prompt = np.isin(values[:, :1], values[(is_preferred & can_replace).any(axis=1), 0])
-    order = np.lexsort([kinds != _TEXT, ~is_preferred])[:, :1]
+    order = np.lexsort([kinds != TEXT, ~is_preferred])[:, :1]
     own_keys = np.take_along_axis(values * is_preferred, order, axis=1)
     # The rows that have only a prompt and short values match each other, but no row with a text.
     own_keys = np.where(own_keys, own_keys, ~values[:, :1] & KEY_MASK) * has_prompt
 
     # Prompts and a tokenizer's columns can be longer than all values that identify a copy.
-    is_longest, is_list = np.arange(values.shape[1]) < _LONGEST_VALUE_COUNT, kinds == _NUMBERS
+    is_longest, is_list = np.arange(values.shape[1]) < _LONGEST_VALUE_COUNT, kinds == NUMBERS
     is_first_string = ~is_list & ((~is_list).cumsum(axis=1) == 1)
-    values *= is_longest | is_first_string | (kinds == _TEXT) | (values == own_keys)
+    values *= is_longest | is_first_string | (kinds == TEXT) | (values == own_keys)
     is_further_list = is_list & (is_list.cumsum(axis=1) > 1)
     # A prompt's pair key has the second own text if there is one, which finds another answer.
-    is_own_text = is_preferred & (kinds == _TEXT)
+    is_own_text = is_preferred & (kinds == TEXT)
     is_second = is_own_text & (is_own_text.cumsum(axis=1) == 2)
     is_paired = np.where(is_second.any(axis=1, keepdims=True), is_second, values == own_keys)
     is_paired[:, 0] = True
@@ -149,13 +139,19 @@ def _classify_values(
     values: IntArray, columns: IntArray, row_keys: IntArray, text_sums: IntArray
 ) -> tuple[NDArray[np.bool_], ...]:
     """Return whether each value is boilerplate, is frequent, and is in a column of prompts."""
+    sorted_values = np.sort(values)
+    if (sorted_values[1:] != sorted_values[:-1]).all():
+        return (np.zeros(len(values), bool),) * 3
     values, columns = (np.unique(array, return_inverse=True)[1] for array in (values, columns))
+    is_repeated = np.bincount(values)[values] > 1
 
     def count_in_column(mask: NDArray[np.bool_]) -> IntArray:
         return np.bincount(columns[mask], minlength=len(columns))[columns]
 
     def count_distinct(keys: IntArray) -> IntArray:
-        return np.bincount(values[_mark_distinct_pairs(values, keys)])[values]
+        mask = ~is_repeated
+        mask[is_repeated] = _mark_distinct_pairs(values[is_repeated], keys[is_repeated])
+        return np.bincount(values[mask])[values]
 
     text_counts = count_distinct(text_sums)
     # Rows with the same texts are duplicates, unless the column holds little else.
