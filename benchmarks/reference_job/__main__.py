@@ -39,6 +39,7 @@ from benchmarks.reference_job.store_benchmark import measure_store
 from benchmarks.reference_job.time_table import print_time_table
 from benchmarks.reference_job.transforms import TOKENIZER_FACTORIES
 from benchmarks.reference_job.verification import check_exit_codes, verify_job
+from benchmarks.reference_job.zephon_corpus import install_zephon, upload_zephon_shards
 from exactstream.testing.barrier import Barrier
 from tests.support.minio import find_free_port, run_minio_server
 
@@ -123,10 +124,12 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     if arguments.format == "bin" and arguments.variant != "packed":
         parser.error("--format bin requires --variant packed")
-    if any(SETUPS[name].unit for name in arguments.setups) and arguments.variant != "packed":
-        parser.error("fragments require --variant packed")
-    if any(SETUPS[n].microbatch_size for n in arguments.setups) and arguments.step_model == "fixed":
-        parser.error("microbatches require --step-model batch")
+    for name in arguments.setups:
+        setup = SETUPS[name]
+        if (setup.unit or setup.loader_name == "zephon") and arguments.variant != "packed":
+            parser.error(f"--setups {name} requires --variant packed")
+        if setup.microbatch_size and arguments.step_model == "fixed":
+            parser.error(f"--setups {name} requires --step-model batch")
     if len({len(arguments.setups), len(arguments.checkouts)} - {1}) > 1:
         parser.error("several --setups and several --checkouts must be equally many")
     if len(arguments.hosts) > 1 and not (arguments.servers and arguments.port and arguments.name):
@@ -212,7 +215,10 @@ def report_job(
         return
     if job.variant == "packed":
         print(f"The longest document has {max(map(len, pool.texts)):,} characters.")
-    print(verify_job(logs, pool, run_operation(checkout, list_bad_rows, logs[-1].job)))
+    if job.setup.loader_name == "zephon":
+        print(verify_job(logs, pool, bad_rows=[]))
+    else:
+        print(verify_job(logs, pool, run_operation(checkout, list_bad_rows, logs[-1].job)))
 
 
 def run_stages(arguments: argparse.Namespace, stack: ExitStack) -> None:
@@ -238,6 +244,9 @@ def run_stages(arguments: argparse.Namespace, stack: ExitStack) -> None:
             stack.callback(delete_prefix, job.prefix)
         if "index" in stages and job.setup.loader_name == "exactstream":
             build_indexes(machine, checkout, job, arguments)
+        if job.setup.loader_name == "zephon":
+            install_zephon(machine.directory)
+            upload_zephon_shards(machine, job, pool)
     if "launch" in stages:
         for number, launch in enumerate(chain(*arguments.launches), arguments.first_launch_number):
             jobs = [(path, run_launch(machine, path, job, number, launch)) for path, job in jobs]

@@ -12,7 +12,7 @@ from benchmarks.harness.report import print_table
 from benchmarks.reference_job import records
 from benchmarks.reference_job.logs import LaunchLog
 from benchmarks.reference_job.report import compute_waits
-from benchmarks.reference_job.step_model import ROW_SECONDS, compute_fragment_seconds
+from benchmarks.reference_job.step_model import ROW_SECONDS, TOKEN_SECONDS, compute_fragment_seconds
 
 
 class TimeBudget(NamedTuple):
@@ -22,7 +22,8 @@ class TimeBudget(NamedTuple):
         useful: The compute of rows or tokens.
         padding: The compute of padding.
         idle: Waits for a rank with a costlier batch or microbatch.
-        loader: What `next` and `save_checkpoint` add to the steps after the first.
+        loader: What `next` adds to the steps after the first, unless they follow a checkpoint.
+        checkpoint: What `save_checkpoint` and `next` add to the steps that follow one.
         harness: What the ranks' late wake-ups add. The loader's use of their cores increases it.
         restart: From the start of the processes to the start of the first step's compute.
         least: The least time in which any assignment of the same items could be computed.
@@ -32,6 +33,7 @@ class TimeBudget(NamedTuple):
     padding: float
     idle: float
     loader: float
+    checkpoint: float
     harness: float
     restart: float
     least: float
@@ -55,6 +57,11 @@ def compute_least_microbatch_seconds(token_counts, world_size: int, max_tokens: 
     return compute_fragment_seconds(counts[overflows[overflows < len(counts)]]).sum()
 
 
+def _divide_wait(log: LaunchLog, step: int, seconds: float) -> tuple[float, float]:
+    """Return the parts of `TimeBudget.loader` and `TimeBudget.checkpoint`."""
+    return (seconds, 0) if step % log.job.setup.checkpoint_interval else (0, seconds)
+
+
 def _compute_step_seconds(log: LaunchLog) -> np.ndarray:
     """Return the fields of `TimeBudget` for each delivered step, as rows."""
     step_count, world_size, job = len(log.delivered_steps), log.launch.world_size, log.job
@@ -76,9 +83,15 @@ def _compute_step_seconds(log: LaunchLog) -> np.ndarray:
         harness = (call_delays + durations[:, 0]).max() - durations[:, 0].max()
         most_items = np.ceil(log.batches[:, index, 0].mean())
         least = max(mean, most_items * releases[:, index, 1].min(), releases[:, index, 2].max())
+        if job.setup.loader_name == "zephon":  # Its log has the fragments of whole sequences.
+            item_count = (counts.sum() + log.batches[:, index, 4].sum()) / job.sequence_length
+            least = max(
+                mean, np.ceil(item_count / world_size) * job.sequence_length * TOKEN_SECONDS
+            )
         if max_tokens := job.max_microbatch_tokens:
             least = max(least, compute_least_microbatch_seconds(counts, world_size, max_tokens))
-        delays = (delay - harness, harness, 0) if index else (0, 0, delay)
+        waits = _divide_wait(log, log.delivered_steps[index], delay - harness)
+        delays = (*waits, harness, 0) if index else (0, 0, 0, delay)
         rows.append((useful, max(0, mean - useful), compute - mean, *delays, least))
     return np.reshape(rows, (-1, len(TimeBudget._fields)))
 
@@ -86,13 +99,14 @@ def _compute_step_seconds(log: LaunchLog) -> np.ndarray:
 def compute_time_budget(log: LaunchLog, discarded_step: float = np.inf) -> TimeBudget:
     """Omit the compute from `discarded_step` on. A wait that SIGKILL interrupts counts."""
     if not log.steps:
-        return TimeBudget(0, 0, 0, 0, 0, log.end_time - log.start_time, 0)
+        return TimeBudget(0, 0, 0, 0, 0, 0, log.end_time - log.start_time, 0)
     seconds = _compute_step_seconds(log)
     kept = TimeBudget(*seconds[log.delivered_steps < discarded_step].sum(axis=0))
     total = TimeBudget(*seconds.sum(axis=0))
-    last_seconds = compute_waits(log)[1][len(seconds) :].sum()
+    last_waits = _divide_wait(log, log.steps.stop, compute_waits(log)[1][len(seconds) :].sum())
+    loader, checkpoint = np.add((total.loader, total.checkpoint), last_waits)
     return kept._replace(
-        loader=total.loader + last_seconds, harness=total.harness, restart=total.restart
+        loader=loader, checkpoint=checkpoint, harness=total.harness, restart=total.restart
     )
 
 
@@ -107,7 +121,7 @@ def compute_job_budget(logs: list[LaunchLog]) -> TimeBudget:
 
 
 def _format_shares(budget: TimeBudget, total: float) -> list[str]:
-    values = (budget.idle, budget.padding, budget.loader, budget.harness)
+    values = (budget.idle, budget.padding, budget.loader, budget.checkpoint, budget.harness)
     return [f"{budget.useful / total:.4f}", *(f"{value / total:.4f}" for value in values)]
 
 
@@ -121,7 +135,8 @@ def print_goodput(logs: list[LaunchLog]) -> None:
         rows.append(
             [*counts, f"{bound:.4f}", *shares, f"{budget.restart:.2f}", f"{with_restart:.4f}"]
         )
-    header = ["Workers", "Steps", "Bound", "Goodput", "Idle ranks", "Padding", "Loader", "Harness"]
+    header = ["Workers", "Steps", "Bound", "Goodput", "Idle ranks", "Padding"]
+    header += ["Loader", "Checkpoints", "Harness"]
     title = "Shares of each launch's time after its restart"
     print_table(title, [*header, "Restart, s", "Goodput with it"], rows)
     if (budget := compute_job_budget(logs)).least:

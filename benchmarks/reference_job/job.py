@@ -37,6 +37,7 @@ class Setup(NamedTuple):
     is_balanced: bool = True
     unit: str | None = None
     microbatch_size: int | None = None
+    checkpoint_interval: int = CHECKPOINT_INTERVAL
 
 
 SETUPS = {
@@ -47,6 +48,11 @@ SETUPS = {
     "fragments-1": Setup("in microbatches of one sequence", unit="fragment", microbatch_size=1),
     "fragments-2": Setup("in microbatches of two sequences", unit="fragment", microbatch_size=2),
     "null": Setup("a loader that costs nothing, which shows the harness's own loss", "null"),
+    # Zephon's checkpoint blocks all ranks, so that it gains from a longer interval.
+    "zephon": Setup("Zephon, with the same steps at any W", "zephon", checkpoint_interval=50),
+    "zephon-even": Setup(
+        "Zephon, with equally many sequences a rank", "zephon", True, checkpoint_interval=50
+    ),
 }
 
 

@@ -26,6 +26,7 @@ from benchmarks.reference_job.schedule import (
     SLOWDOWN_START_SECONDS,
     Launch,
 )
+from benchmarks.reference_job.zephon_corpus import prepare_zephon_launch
 
 _SAMPLE_INTERVAL_SECONDS = 0.1
 _EXECUTE_AT_END_OF_INPUT = ["/bin/sh", "-c", 'read _; exec "$@"', "sh"]
@@ -36,6 +37,8 @@ def run_launch(machine: Machine, checkout: Path, job: Job, number: int, launch: 
     settings = _apply_changes(machine, checkout, job, launch)
     log_directory = get_log_directory(machine.directory, job) / f"{number:03d}"
     log_directory.mkdir(parents=True)
+    if job.setup.loader_name == "zephon":
+        prepare_zephon_launch(machine.directory, job)
     if machine.host_index == 0:
         (log_directory / "settings").write_bytes(msgspec.json.encode(settings))
     try:
@@ -86,6 +89,7 @@ def _start_workers(
     environment |= {
         "WORLD_SIZE": str(settings.launch.world_size),
         "LOCAL_WORLD_SIZE": str(len(ranks)),
+        "LAUNCH_NUMBER": log_directory.name,
         "EXACTSTREAM_HOST": machine.host,
         "EXACTSTREAM_PORT": str(machine.first_port + 1),
         "OMP_NUM_THREADS": "1",  # As torchrun sets it.

@@ -47,6 +47,13 @@ def check_exit_codes(logs: list[LaunchLog]) -> None:
         check_answer(not failure_count, "no failure before SIGKILL")
 
 
+def _count_items(log: LaunchLog) -> np.ndarray:
+    """Return the rows or sequences of each step, from its tokens and its padding."""
+    token_counts = np.array([counts.sum() for counts in log.list_token_counts()])
+    item_length = log.job.sequence_length if log.job.variant == "packed" else 1
+    return (token_counts + log.batches[:, :, 4].sum(axis=0)) / item_length
+
+
 def _get_batch_size(log: LaunchLog) -> int:
     """Return the launch's rows or sequences in a step."""
     target, world_size = log.job.global_batch_size, log.launch.world_size
@@ -55,26 +62,23 @@ def _get_batch_size(log: LaunchLog) -> int:
     sizes = {
         max(1, count) * world_size for count in (target // world_size, -(-target // world_size))
     }
-    first_size = log.batches[:, 0, 0].sum()  # It decides a tie.
+    first_size = _count_items(log)[0]  # It decides a tie.
     return min(sizes, key=lambda size: (abs(size - target), size != first_size))
 
 
 def _check_step_sizes(log: LaunchLog) -> None:
     job, batch_size = log.job, _get_batch_size(log)
-    item_counts, global_counts, is_last, _, padding_counts = log.batches.transpose(2, 0, 1)[:5]
+    item_counts, global_counts, is_last = log.batches.transpose(2, 0, 1)[:3]
     check_answer((is_last == is_last[0]).all(), "the same last step on all ranks")
-    token_counts = np.array([counts.sum() for counts in log.list_token_counts()])
+    sizes = _count_items(log)
+    is_full = sizes == batch_size
+    check_answer((sizes <= batch_size).all(), f"at most {batch_size} items' tokens in a step")
     if job.setup.unit == "fragment":
         # The padding is not delivered. Only the last sequence of a source's epoch has any.
-        missing_counts = batch_size - token_counts / job.sequence_length
-        check_answer((missing_counts >= 0).all(), f"at most {batch_size} sequences' tokens a step")
-        is_full = missing_counts < len(job.source_names)
-    else:
+        is_full = batch_size - sizes < len(job.source_names)
+    elif job.setup.loader_name == "exactstream":
         check_answer((item_counts.sum(axis=0) == global_counts).all(), "the global row counts")
-        item_length = job.sequence_length if job.variant == "packed" else 1
-        is_equal = token_counts + padding_counts.sum(axis=0) == global_counts * item_length
-        check_answer(is_equal.all(), f"{item_length} tokens in each item")
-        is_full = global_counts == batch_size
+        check_answer((sizes == global_counts).all(), "the sequence length in each item")
     check_answer((is_full | (is_last > 0)).all(), "full steps before the last of an epoch")
     if max_tokens := job.max_microbatch_tokens:
         most_tokens = max(values[:, :, 1].max() for values in log.list_microbatches())
@@ -118,7 +122,8 @@ def _check_resumes(logs: list[LaunchLog]) -> int:
         valid_steps = range(saved_step, log.steps.stop + 1)
         if (compute_exclusion_mask(log.job) != compute_exclusion_mask(previous_log.job)).any():
             step_rows.clear()  # An exclusion moves later rows to earlier steps.
-        if _get_batch_size(log) != _get_batch_size(previous_log):
+        has_other_size = _get_batch_size(log) != _get_batch_size(previous_log)
+        if has_other_size or log.job.setup_name == "zephon-even":
             step_rows.clear()
         rows = log.fragments[np.lexsort(log.fragments.T[::-1]), :-1]
         for part in np.split(rows, rows[:, 0].searchsorted(log.delivered_steps[1:])):
@@ -140,6 +145,8 @@ def _check_epochs(
     documents = get_document_index(sources, row_ids)
     lengths = 1 if job.variant == "rows" else np.diff(pool.tokens[1])[documents]
     ends_row, epoch_count = offsets + counts == lengths, 0
+    if job.setup.loader_name == "zephon":  # Its lanes do not agree on the end of a source's epoch.
+        return ends_row.sum(), 0
     for source_index, name in enumerate(job.source_names):
         is_optional = is_bad_row(np.arange(job.get_row_count(name)))
         if name == MAIN_SOURCE_NAME:

@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.reference_job import records
-from benchmarks.reference_job.job import CHECKPOINT_INTERVAL, SOURCES, STEP_SECONDS, Job
+from benchmarks.reference_job.job import SOURCES, STEP_SECONDS, Job
 from benchmarks.reference_job.records import encode_record
 from benchmarks.reference_job.step_barrier import StepBarrier
 from benchmarks.reference_job.step_model import compute_item_seconds
@@ -109,7 +109,7 @@ def run_worker(job_fields: list, pool_directory: str, log_path: str, barrier_add
             run_step(batch, call_time)
             log_file.write(encode_record(records.CALL_RECORD, batch.step + 1, time.time()))
             call_time = time.time()
-            if batch.is_last_in_epoch or (batch.step + 1) % CHECKPOINT_INTERVAL == 0:
+            if batch.is_last_in_epoch or (batch.step + 1) % job.setup.checkpoint_interval == 0:
                 save_checkpoint(batch)
 
 
