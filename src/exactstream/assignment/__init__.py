@@ -1,0 +1,1 @@
+"""Decides which rank trains on which item of a step, without I/O."""
