@@ -129,8 +129,7 @@ class Loader:
         self._is_stop_requested = False
         self._last_batch_boundary: StepBoundary | None = None  # Of the last batch returned.
         self._is_exhausted = False
-        # Called before each fetch and at the close: whether it closes, and for an error or a stop.
-        self._batch_end_hooks: list[Callable[[bool, bool], None]] = []
+        self._fetch_hooks: list[Callable[[], None]] = []  # Called at the start of each `next()`.
         self._earlier_exception_key = _identify_active_exception()
         self._pass_tracker = misuse.PassTracker(epoch_count)
         with broadcast_errors(topology, options, checkpoint_location, saves_checkpoints):
@@ -234,8 +233,8 @@ class Loader:
         return misuse.PassIterator(self, self._pass_tracker)
 
     def __next__(self) -> Batch:
-        for hook in self._batch_end_hooks:
-            hook(False, False)
+        for hook in self._fetch_hooks:
+            hook()
         if self._needs_world_size_check:
             self._needs_world_size_check = not misuse.check_detected_world_size(self.world_size)
         if not self._run.delivery.has_iterated:
@@ -387,11 +386,7 @@ class Loader:
         self, error: BaseException | None, active_error: BaseException | None = None
     ) -> None:
         if self._finalizer.detach():
-            try:
-                for hook in self._batch_end_hooks if self._run.lifecycle.is_in_own_process else ():
-                    hook(True, bool(error or active_error or self._is_stop_requested))
-            finally:
-                _close_resources(self._run, self._resources, error, active_error)
+            _close_resources(self._run, self._resources, error, active_error)
 
     def _start_run(self, checkpoint_id: str | None, previous_run: Run | None) -> None:
         try:

@@ -86,12 +86,16 @@ class Job:
         return self.model.state_dict()
 
 
-def assert_restarts_change_nothing(create_job, create_loader, directory, step_count=1, **loop):
+def assert_restarts_change_nothing(
+    create_job, create_loader, directory, step_count=1, check_scheduler_step=True, **loop
+):
     with create_loader(checkpoint_location=None) as loader:
         expected = create_job().run_steps(loader, **loop)
     for _ in range(0, 7, step_count):
         with create_loader() as loader:
-            checkpointer = (job := create_job()).create_checkpointer(loader, directory)
+            checkpointer = (job := create_job()).create_checkpointer(
+                loader, directory, check_scheduler_step=check_scheduler_step
+            )
             weights = job.run_steps(islice(loader, step_count), checkpointer, **loop)
     torch.testing.assert_close(weights, expected, rtol=0, atol=0)
 
@@ -100,39 +104,39 @@ def assert_restarts_change_nothing(create_job, create_loader, directory, step_co
 @pytest.mark.parametrize(
     ("order", "step_count"),
     [
-        ("optimize save schedule", 1),
-        ("optimize save schedule", 3),
+        ("optimize schedule save", 3),
         ("optimize schedule save", 1),
         ("schedule optimize save", 2),
     ],
 )
-def test_scheduler_steps_before_or_after_the_save(
+def test_scheduler_steps_before_or_after_the_optimizer(
     create_loader, tmp_path, scheduler_name, order, step_count
 ):
     create_job = partial(Job, scheduler_name)
-    assert_restarts_change_nothing(create_job, create_loader, tmp_path, step_count, order=order)
+    assert_restarts_change_nothing(
+        create_job, create_loader, tmp_path, step_count, order.startswith("optimize"), order=order
+    )
+
+
+@pytest.mark.parametrize("scheduler_name", list(SCHEDULERS)[:5])
+def test_save_before_the_scheduler_step_is_refused(create_loader, tmp_path, scheduler_name):
+    with create_loader() as loader:
+        checkpointer = (job := Job(scheduler_name)).create_checkpointer(loader, tmp_path)
+        job.run_steps(islice(loader, 2), checkpointer)
+        with pytest.raises(ConfigurationError, match=r"'scheduler'.* yet to step for step 2"):
+            job.run_steps(loader, checkpointer, "optimize save schedule")
+    assert [checkpoint.step for checkpoint in list_checkpoints(tmp_path / "data")] == [1, 2]
 
 
 @pytest.mark.parametrize("step_counts", [(1, 6), (2, 2, 3), (4, 3)])
 def test_scheduler_that_steps_less_often_gets_no_extra_step(create_loader, tmp_path, step_counts):
     for step_count in step_counts:
         with create_loader() as loader:
-            checkpointer = (job := Job("every_second_step")).create_checkpointer(loader, tmp_path)
+            job = Job("every_second_step")
+            checkpointer = job.create_checkpointer(loader, tmp_path, check_scheduler_step=False)
             weights = job.run_steps(islice(loader, step_count), checkpointer, interval=3)
     with create_loader(checkpoint_location=None) as loader:
         torch.testing.assert_close(weights, Job("every_second_step").run_steps(loader, interval=3))
-
-
-def test_second_step_shows_that_the_first_checkpoint_needs_no_scheduler_step(
-    create_loader, tmp_path
-):
-    with create_loader() as loader:
-        checkpointer = (job := Job()).create_checkpointer(loader, tmp_path)
-        job.run_steps(islice(loader, 1), checkpointer, interval=3)
-        expected = job.run_steps(loader, interval=3)
-    with create_loader() as loader:
-        (job := Job()).create_checkpointer(loader, tmp_path)
-        torch.testing.assert_close(job.run_steps(loader, interval=3), expected, rtol=0, atol=0)
 
 
 @pytest.mark.parametrize("second_names", [("late", "unused"), ("early", "late")])
@@ -151,6 +155,7 @@ def test_only_the_last_batch_that_all_optimizers_applied_is_saved(create_loader,
             batches.append(batch)
             job.compute_gradients(batch)
             job.optimizers[0].step()
+            job.scheduler.step()
             if batch.step == 0:  # The second optimizer has no gradients to apply.
                 checkpointer.save_checkpoint(batch).result()
         with pytest.raises(ConfigurationError, match="step of every optimizer"):

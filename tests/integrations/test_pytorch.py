@@ -83,7 +83,9 @@ def test_checkpoint_needs_an_optimizer_step_after_its_batch(create_loader, tmp_p
             training.checkpointer.save_checkpoint(accumulated_batch)
         assert training.checkpointer.save_checkpoint(trained_batch).result().step == 2
     with create_loader() as loader:
-        training = Training(loader, tmp_path / "model", check_optimizer_step=False)
+        training = Training(
+            loader, tmp_path / "model", check_optimizer_step=False, check_scheduler_step=False
+        )
         assert training.checkpointer.save_checkpoint(next(loader)).result().step == 3
 
 

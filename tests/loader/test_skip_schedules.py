@@ -307,21 +307,21 @@ def test_a_skip_repeated_at_an_earlier_checkpoint_stays_pending_before_the_entry
     assert list_row_ids(steps | run_steps(arguments)[0]) == list_row_ids(original)
 
 
-@pytest.mark.parametrize("passes_batch", [False, True])
+@pytest.mark.parametrize("reads_ahead", [False, True])
 @pytest.mark.parametrize(
     ("changes", "cancelled_steps"),
     [({"global_batch_size": 3}, None), ({"drop_last": False}, None), ({}, range(0))],
 )
 def test_no_resume_continues_an_epoch_that_skipped_steps_have_ended(
-    arguments, changes, cancelled_steps, passes_batch
+    arguments, changes, cancelled_steps, reads_ahead
 ):
     arguments |= {"drop_last": True, "epoch_count": 2}
     roll_back_finished_job(arguments, range(34, 36))
     with Loader(**arguments) as loader:
         last = next(batch for batch in loader if batch.is_last_in_epoch)
-        if passes_batch:
+        if reads_ahead:
             next(loader)
-        checkpoint = loader.save_checkpoint(after_batch=last if passes_batch else None).result()
+        checkpoint = loader.save_checkpoint(after_batch=last).result()
     assert last.step == 33 and last.dropped_row_ids
     skip_steps(arguments, checkpoint, cancelled_steps)
     with Loader(**arguments | changes) as loader:

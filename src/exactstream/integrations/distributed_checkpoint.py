@@ -16,20 +16,22 @@ from torch.optim import Optimizer
 from exactstream.batch import Batch
 from exactstream.checkpoint.records import Checkpoint
 from exactstream.errors import ConfigurationError
+from exactstream.integrations.attributes import override_attribute
 from exactstream.integrations.model_location import METADATA_KEY, ModelLocation, get_model_name
 from exactstream.integrations.model_restore import restore_model_state
 from exactstream.integrations.model_state import ModelState
+from exactstream.integrations.pending_scheduler_step import KEY_PREFIX, PendingSchedulerStep
 from exactstream.integrations.replica_keys import Processes, ReplicaSavePlanner
-from exactstream.integrations.scheduler_tracker import create_tracker, unwrap_optimizer
+from exactstream.integrations.schedulers import (
+    SchedulerObserver,
+    find_scheduled_optimizer,
+    unwrap_optimizer,
+)
 from exactstream.ipc.descriptors import raise_descriptor_limit
 from exactstream.loader import Loader
 from exactstream.storage import Location, Store, open_store
 
 _SPARE_DESCRIPTOR_COUNT = 1024
-# Added to a checkpoint of the first step if the second shows that no scheduler step was pending.
-_SCHEDULER_MARKER = "scheduler-{}-is-current"
-# Added to a checkpoint if the rest of its iteration refutes the tracker's prediction.
-_GUESS_MARKER = "scheduler-{}-guess-is-wrong"
 
 logger = logging.getLogger(__name__)
 
@@ -50,6 +52,9 @@ class DistributedCheckpointer:
         extra_state: Further objects to save and load, such as a learning rate scheduler.
         check_optimizer_step: Whether to refuse a checkpoint after a batch that no optimizer step
             has followed. Turn it off if the loop skips steps on purpose, as `GradScaler` does.
+        check_scheduler_step: Whether to refuse a checkpoint unless each scheduler of `extra_state`
+            has stepped after the batch's optimizer step. Turn it off to declare that no scheduler
+            steps between a save and the next batch, if one does not follow every optimizer step.
         delete_expired_models: Whether each save also deletes the models whose loader checkpoints
             have expired through `retained_checkpoint_count` or were never committed.
         allow_state_loss: Checkpoint keys, or prefixes such as `"model.head"` and `"extra/NAME"`,
@@ -71,6 +76,7 @@ class DistributedCheckpointer:
         *,
         extra_state: Mapping[str, Stateful] | None = None,
         check_optimizer_step: bool = True,
+        check_scheduler_step: bool = True,
         # It bounds storage. It is off because old models are often kept for evaluation; turn it
         # on if they are needed only to resume. See journal/model-checkpoints.md.
         delete_expired_models: bool = False,
@@ -85,7 +91,6 @@ class DistributedCheckpointer:
         self._check_optimizer_step = check_optimizer_step
         self._delete_expired_models = delete_expired_models
         self._save_count = 0
-        self._last_name: str | None = None
         self._upload: Future[Any] | None = None
         self._process_group = _create_process_group()
         store = cast(Store, loader._resources.checkpoint_store)
@@ -98,43 +103,50 @@ class DistributedCheckpointer:
         can_skip_steps = not check_optimizer_step or any(
             isinstance(value, torch.amp.GradScaler) for value in extra_state.values()
         )
-        self._trackers = {
-            f"scheduler_tracker/{name}": tracker
+        scheduled_optimizers = {
+            name: scheduled_optimizer
             for name, value in extra_state.items()
-            if (tracker := create_tracker(value, can_skip_steps=can_skip_steps))
+            if (scheduled_optimizer := find_scheduled_optimizer(value))
         }
         self._state = ModelState(
             model,
             [optimizer] if isinstance(optimizer, Optimizer) else list(optimizer),
-            {**{f"extra/{name}": value for name, value in extra_state.items()}, **self._trackers},
+            {f"extra/{name}": value for name, value in extra_state.items()},
         )
         if checkpoint := loader.resumed_checkpoint:
-            self._load_model(checkpoint, allow_state_loss)
+            schedulers = {name: extra_state[name] for name in scheduled_optimizers}
+            # A loop that skips no optimizer step turns the check off only for other schedules.
+            follows_optimizer = check_scheduler_step or can_skip_steps
+            self._load_model(checkpoint, allow_state_loss, schedulers, follows_optimizer)
         self._trained_step_counts = dict.fromkeys(self._state.optimizers, 0)
         # A lower bound of each optimizer's batches: its steps that followed a new batch.
         self._trained_batch_counts = self._trained_step_counts.copy()
         self._first_step = checkpoint.step if checkpoint else 0
         self._skipped_steps = checkpoint.skipped_steps if checkpoint else ()
-        for observed_optimizer in {tracker.optimizer for tracker in self._trackers.values()}:
-            observed_optimizer.register_step_pre_hook(self._update_trackers)
         for observed_optimizer in self._state.optimizers:
             inner_optimizer = unwrap_optimizer(observed_optimizer) or observed_optimizer
             hook = partial(self._record_optimizer_step, observed_optimizer)
             inner_optimizer.register_step_post_hook(hook)
-        if self._trackers:
-            loader._batch_end_hooks.append(self._finish_batch)
+        self._observers = {
+            name: SchedulerObserver(extra_state[name], scheduled_optimizer)
+            for name, scheduled_optimizer in scheduled_optimizers.items()
+            if check_scheduler_step
+        }
+        if can_skip_steps:
+            loader._fetch_hooks += [observer.record_fetch for observer in self._observers.values()]
 
     def save_checkpoint(self, batch: Batch) -> Future[Checkpoint]:
         """Save the model and the loader. Every process calls this with its last trained batch.
 
-        It blocks until the previous upload has ended and the model's state is copied. A scheduler
-        that steps after every optimizer step may do so before or after this call.
+        It blocks until the previous upload has ended and the model's state is copied. Call it
+        after `scheduler.step()`, because a resume restores the scheduler as it is now.
 
         Returns:
             The future of `Loader.save_checkpoint`. It fails if any process's upload fails.
 
         Raises:
-            ConfigurationError: `batch` is not the last one that the optimizers have applied.
+            ConfigurationError: `batch` is not the last one that the optimizers have applied, or
+                a scheduler may have yet to step for it.
         """
         if self._check_optimizer_step and not self._is_applied(batch):
             raise ConfigurationError(
@@ -148,15 +160,21 @@ class DistributedCheckpointer:
                 f"the model has trained on batches after step {batch.step}, so a resume would "
                 "repeat their rows. Pass the last trained batch to save_checkpoint"
             )
+        for scheduler_name, observer in self._observers.items():
+            if not observer.has_stepped():
+                raise ConfigurationError(
+                    f"the scheduler extra_state[{scheduler_name!r}] may have yet to step for step "
+                    f"{batch.step}, and a resume would lose that scheduler step. Call "
+                    "scheduler.step() after optimizer.step() and before save_checkpoint. If it "
+                    "steps less often or earlier, and never between a save and the next batch, "
+                    "pass check_scheduler_step=False to DistributedCheckpointer"
+                )
         if self._upload:
             wait([self._upload])  # The process group's timeout ends this wait.
-        fetched_count = self._count_batches(self._loader.get_metrics().step)
-        for tracker in self._trackers.values():
-            tracker.record_checkpoint(batch_count, fetched_count)
         self._save_count += 1
         run_number = self._loader.run_number
         name = f"{batch.step + 1:08d}-{run_number}-{self._save_count}-{self._writer_id}"
-        self._upload, self._last_name = self._start_upload(name), name
+        self._upload = self._start_upload(name)
         if self._delete_expired_models and self._is_first_process:
             executor = ThreadPoolExecutor(1, "exactstream-model-retention")
             self._upload = executor.submit(self._delete_models_during, self._upload)
@@ -208,7 +226,13 @@ class DistributedCheckpointer:
             logger.warning("Deleting expired model checkpoints failed: %s", error)
         upload.result()
 
-    def _load_model(self, checkpoint: Checkpoint, allow_state_loss: Collection[str]) -> None:
+    def _load_model(
+        self,
+        checkpoint: Checkpoint,
+        allow_state_loss: Collection[str],
+        schedulers: Mapping[str, Stateful],
+        follows_optimizer: bool,
+    ) -> None:
         if (name := get_model_name(checkpoint)) is None:
             raise ConfigurationError(
                 f"the loader resumes at step {checkpoint.step} from a checkpoint that names no "
@@ -216,13 +240,14 @@ class DistributedCheckpointer:
                 f"got {checkpoint.metadata!r}"
             )
         storage = self._location.create_reader(name)
-        for index, tracker in enumerate(self._trackers.values()):
-            tracker.inverts_saved_guess = self._location.has_file(name, _GUESS_MARKER.format(index))
-        restore_model_state(self._state, storage, self._processes, allow_state_loss)
-        for index, tracker in enumerate(self._trackers.values()):
-            marker = _SCHEDULER_MARKER.format(index)
-            if tracker.is_undecided and self._location.has_file(name, marker):
-                tracker.undo_assumed_step()
+        has_file = partial(self._location.has_file, name)
+        objects = dict(self._state.extra_objects)
+        for index, (key, scheduler) in enumerate(schedulers.items()):
+            objects[KEY_PREFIX + key] = PendingSchedulerStep(
+                scheduler, index, has_file, follows_optimizer=follows_optimizer
+            )
+        with override_attribute(self._state, "extra_objects", objects):
+            restore_model_state(self._state, storage, self._processes, allow_state_loss)
 
     def _is_applied(self, batch: Batch) -> bool:
         """Return whether an optimizer stepped after `batch`, and no other holds gradients."""
@@ -240,23 +265,6 @@ class DistributedCheckpointer:
             batch_count -= len(range(max(steps.start, next_step), min(steps.stop, stop_step)))
             next_step = max(next_step, steps.stop)
         return batch_count
-
-    def _update_trackers(self, optimizer: Optimizer, *_: object) -> None:
-        batch_count = self._count_batches(self._loader.get_metrics().step)
-        for index, tracker in enumerate(self._trackers.values()):
-            if tracker.optimizer is not optimizer:
-                continue
-            if tracker.check_guess() and self._last_name and self._is_first_process:
-                self._location.create_marker(self._last_name, _GUESS_MARKER.format(index))
-            is_refuted = tracker.record_optimizer_step(batch_count)
-            if is_refuted and self._last_name and self._is_first_process:
-                self._location.create_marker(self._last_name, _SCHEDULER_MARKER.format(index))
-
-    def _finish_batch(self, is_closing: bool, is_interrupted: bool) -> None:
-        for index, tracker in enumerate(self._trackers.values()):
-            is_refuted = tracker.finish_batch(is_closing, is_interrupted)
-            if is_refuted and self._last_name and self._is_first_process:
-                self._location.create_marker(self._last_name, _GUESS_MARKER.format(index))
 
     def _record_optimizer_step(self, optimizer: Optimizer, *_: object) -> None:
         step_count = self._loader.get_metrics().step

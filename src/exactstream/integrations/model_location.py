@@ -69,10 +69,6 @@ class ModelLocation:
         self._store.write_object(f"{_WRITER_DIRECTORY}/{writer_id}", writer_id.encode())
         return writer_id
 
-    def create_marker(self, name: str, marker: str) -> None:
-        """Add an empty file to a model checkpoint, whose upload may be in progress."""
-        self._model_store.write_object(f"{name}/{marker}", b"")
-
     def has_file(self, name: str, file_name: str) -> bool:
         return self._file_system.exists(f"{name}/{file_name}")
 

@@ -15,6 +15,7 @@ from exactstream.integrations.model_state import (
     get_hyperparameters,
     get_parameter_keys,
 )
+from exactstream.integrations.pending_scheduler_step import KEY_PREFIX
 from exactstream.integrations.replica_keys import Processes, StatePath
 
 _VERSION_1_GROUPS_PATH = ("optimizer", "param_groups")
@@ -120,7 +121,7 @@ def _find_error(
             "is in the model checkpoint, but no process has its parameter or buffer. Add it to "
             "model or optimizer before creating the DistributedCheckpointer"
         )
-    prefixes = ("scheduler_tracker/", *(f"{prefix}." for prefix in allow_state_loss))
+    prefixes = (KEY_PREFIX, *(f"{prefix}." for prefix in allow_state_loss))
     if refused_keys := [key for key in losses if not f"{key}.".startswith(prefixes)]:
         roots = sorted({*allow_state_loss, *(key.partition(".")[0] for key in refused_keys)})
         return ConfigurationError(
