@@ -40,6 +40,12 @@ class PreemptionMonitor:
         self._cleanup: ExitStack | None = None
 
     def __enter__(self) -> Self:
+        if self._signals and threading.current_thread() is not threading.main_thread():
+            raise ConfigurationError(
+                "Python handles signals only in the main thread, but PreemptionMonitor was entered "
+                f"in {threading.current_thread().name!r}. Enter it in the main thread. Or pass "
+                "signals=(), and call loader.request_stop() at the launcher's preemption notice"
+            )
         with ExitStack() as cleanup:
             for number in self._signals:
                 handler = _StopHandler(self._loader, number)

@@ -1,6 +1,7 @@
 import os
 import signal
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
 from pathlib import Path
 
@@ -102,3 +103,16 @@ def test_monitor_handles_its_signals_only_inside_its_block(small_corpus):
         assert signal.getsignal(signal.SIGUSR1) == previous_handler
         with pytest.raises(ConfigurationError, match="inside the monitor's `with` block"):
             monitor.should_stop(batch)
+
+
+def test_monitor_outside_the_main_thread_names_its_remedy(small_corpus):
+    def run_training(**options):
+        loader = Loader(small_corpus.index_location, global_batch_size=4)
+        with loader, PreemptionMonitor(loader, **options) as monitor:
+            loader.request_stop()
+            return any(monitor.should_stop(batch) for batch in loader)
+
+    with ThreadPoolExecutor(1) as executor:
+        with pytest.raises(ConfigurationError, match=r"main thread. Or pass signals=\(\)"):
+            executor.submit(run_training).result()
+        assert executor.submit(run_training, signals=()).result()
