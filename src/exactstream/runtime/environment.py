@@ -5,6 +5,7 @@ import sys
 import time
 from pathlib import Path
 from types import ModuleType
+from typing import Any
 
 from exactstream.errors import ConfigurationError
 
@@ -27,6 +28,28 @@ def find_torch_distributed() -> ModuleType | None:
     return module if getattr(module, "is_initialized", lambda: False)() else None
 
 
+def find_jax_client() -> Any:
+    """Return the client of `jax.distributed.initialize`, if any. JAX has no public accessor."""
+    state = getattr(sys.modules.get("jax._src.distributed"), "global_state", None)
+    return getattr(state, "client", None)
+
+
+def find_group_position() -> tuple[int, int] | None:
+    """Return the rank and world size in the default PyTorch group, or among several JAX processes.
+
+    It starts JAX's backends only after `jax.distributed.initialize`, which they must not precede.
+    On a TPU pod, the backends find the other processes without that call.
+    """
+    if distributed := find_torch_distributed():
+        return distributed.get_rank(), distributed.get_world_size()
+    bridge = sys.modules.get("jax._src.xla_bridge")
+    if find_jax_client() or getattr(bridge, "backends_are_initialized", lambda: False)():
+        jax = sys.modules["jax"]
+        if (process_count := jax.process_count()) > 1:
+            return jax.process_index(), process_count
+    return None
+
+
 def _read_integer(name: str) -> int:
     try:
         return int(os.environ[name])
@@ -38,8 +61,8 @@ def _read_integer(name: str) -> int:
 
 def detect_rank() -> tuple[int, int]:
     """Return this process's rank and the world size."""
-    if distributed := find_torch_distributed():
-        return distributed.get_rank(), distributed.get_world_size()
+    if position := find_group_position():
+        return position
     if "RANK" in os.environ or os.environ.get("WORLD_SIZE", "1") != "1":
         return _read_integer("RANK"), _read_integer("WORLD_SIZE")
     for rank_name, size_name in _LAUNCHER_VARIABLES:
@@ -49,7 +72,8 @@ def detect_rank() -> tuple[int, int]:
         if os.environ.get(name, "") not in ("", "0", "-1"):
             raise ConfigurationError(
                 f"the environment has {name}={os.environ[name]!r} but no world size. Pass rank "
-                "and world_size to Loader, or call torch.distributed.init_process_group first"
+                "and world_size to Loader, or first call torch.distributed.init_process_group or "
+                "jax.distributed.initialize"
             )
     return 0, 1
 
@@ -70,12 +94,6 @@ def was_launched_before(unix_time: float) -> bool:
     )
     has_rank = any(variable.startswith(prefixes) for variable in variables)
     return has_rank and time.time() - age_seconds < unix_time
-
-
-def find_process_group_size() -> int | None:
-    """Return the size of the default `torch.distributed` process group, if there is one."""
-    distributed = find_torch_distributed()
-    return int(distributed.get_world_size()) if distributed else None
 
 
 def count_data_loader_workers() -> int:

@@ -67,8 +67,8 @@ def choose_rendezvous(
     if in_store is None:
         raise ConfigurationError(
             f"the workers of world_size={settings.world_size} cannot find each "
-            "other: pass checkpoint_location, initialize torch.distributed first, or set "
-            "LoaderOptions.rendezvous_location"
+            "other: pass checkpoint_location, initialize torch.distributed or jax.distributed "
+            "first, or set LoaderOptions.rendezvous_location"
         )
     in_group = find_process_group_rendezvous(key, min_group_size=worker_count)
     return Rendezvous(in_store, in_group, in_checkpoints)

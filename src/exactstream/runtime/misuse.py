@@ -7,7 +7,7 @@ from typing import Self
 
 from exactstream.batch import Batch
 from exactstream.errors import ConfigurationError
-from exactstream.runtime.environment import count_data_loader_workers, find_process_group_size
+from exactstream.runtime.environment import count_data_loader_workers, find_group_position
 
 _LIGHTNING_MESSAGE = (
     "Lightning reads one batch ahead, so its checkpoints of a plain Loader would skip that batch. "
@@ -48,13 +48,14 @@ def check_data_loader_worker(*, saves_checkpoints: bool) -> None:
 
 def check_detected_world_size(world_size: int) -> bool:
     """Return whether a process group exists by now. Raise if it contradicts `world_size`."""
-    if (group_size := find_process_group_size()) not in (None, world_size):
+    if (position := find_group_position()) and position[1] != world_size:
         raise ConfigurationError(
-            f"the Loader was created before init_process_group and detected world_size="
-            f"{world_size}, but the process group has {group_size} ranks. Create the Loader after "
-            "init_process_group, or pass rank and world_size"
+            "the Loader was created before init_process_group or JAX's initialization and detected "
+            f"world_size={world_size}, but the process group has {position[1]} ranks. Create the "
+            "Loader after init_process_group or jax.distributed.initialize, or pass rank and "
+            "world_size"
         )
-    return group_size is not None
+    return position is not None
 
 
 class PassTracker:

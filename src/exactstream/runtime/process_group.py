@@ -1,8 +1,9 @@
-"""Shares the coordinator's address through the store of a `torch.distributed` process group."""
+"""Shares the coordinator's address through the store of a PyTorch or JAX process group."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import cache
+from typing import Any, NamedTuple
 
 from exactstream.coordination.transport.rendezvous import (
     SUBKEY_SEPARATOR,
@@ -10,7 +11,11 @@ from exactstream.coordination.transport.rendezvous import (
     match_keys,
 )
 from exactstream.errors import CoordinationError, describe_error
-from exactstream.runtime.environment import find_torch_distributed
+from exactstream.runtime.environment import (
+    find_group_position,
+    find_jax_client,
+    find_torch_distributed,
+)
 
 
 @contextmanager
@@ -22,14 +27,13 @@ def _convert_store_errors() -> Iterator[None]:
         raise CoordinationError(message) from error
 
 
-def find_process_group_rendezvous(key: str, min_group_size: int = 1) -> ValueRendezvous | None:
-    """Return a value in the default process group's store, if that group is large enough."""
-    distributed = find_torch_distributed()
-    if distributed is None or distributed.get_world_size() < min_group_size:
-        return None
-    group_store, name = distributed.group.WORLD.get_group_store(), f"exactstream/{key}"
-    # Holds the key and the address of the launch's newest coordinator, with any subkey.
-    newest_name = f"{name.partition(SUBKEY_SEPARATOR)[0]}/newest"
+class _GroupStore(NamedTuple):
+    read_value: Callable[[str], bytes]  # An unset value is b"".
+    write_value: Callable[[str, bytes], None]
+    close: Callable[[], None] = lambda: None
+
+
+def _open_torch_store(group_store: Any) -> _GroupStore:
     # A store client serves one call at a time, and the training thread can block in it (in
     # `new_group`, for example) while waiting for a rank that waits for this value.
     get_client = cache(group_store.clone)
@@ -37,14 +41,49 @@ def find_process_group_rendezvous(key: str, min_group_size: int = 1) -> ValueRen
     def read_value(name: str) -> bytes:
         return bytes(get_client().get(name)) if get_client().check([name]) else b""
 
+    def write_value(name: str, data: bytes) -> None:
+        get_client().set(name, data)
+
+    return _GroupStore(read_value, write_value, get_client.cache_clear)
+
+
+def _open_jax_store(client: Any) -> _GroupStore:
+    def read_value(name: str) -> bytes:
+        try:
+            return bytes(client.key_value_try_get_bytes(name))
+        except RuntimeError as error:
+            if str(error).startswith("NOT_FOUND"):  # Every status code has the same type.
+                return b""
+            raise
+
+    def write_value(name: str, data: bytes) -> None:
+        client.key_value_set_bytes(name, data, allow_overwrite=True)
+
+    return _GroupStore(read_value, write_value)
+
+
+def find_process_group_rendezvous(key: str, min_group_size: int = 1) -> ValueRendezvous | None:
+    """Return a value in the default process group's store, if that group is large enough."""
+    if (position := find_group_position()) is None or position[1] < min_group_size:
+        return None
+    if distributed := find_torch_distributed():
+        store = _open_torch_store(distributed.group.WORLD.get_group_store())
+    elif client := find_jax_client():
+        store = _open_jax_store(client)
+    else:
+        return None
+    name = f"exactstream/{key}"
+    # Holds the key and the address of the launch's newest coordinator, with any subkey.
+    newest_name = f"{name.partition(SUBKEY_SEPARATOR)[0]}/newest"
+
     @_convert_store_errors()
     def read_address() -> bytes:
-        newest_key, _, data = read_value(newest_name).partition(b" ")
-        return data if match_keys(key, newest_key.decode()) else read_value(name)
+        newest_key, _, data = store.read_value(newest_name).partition(b" ")
+        return data if match_keys(key, newest_key.decode()) else store.read_value(name)
 
     @_convert_store_errors()
     def write_address(data: bytes) -> None:
-        get_client().set(newest_name, f"{key} ".encode() + data)
-        get_client().set(name, data)
+        store.write_value(newest_name, f"{key} ".encode() + data)
+        store.write_value(name, data)
 
-    return ValueRendezvous(write_address, read_address, get_client.cache_clear)
+    return ValueRendezvous(write_address, read_address, store.close)
