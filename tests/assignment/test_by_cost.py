@@ -187,3 +187,9 @@ def test_item_over_the_token_limit_is_refused():
 def test_invalid_cost_is_refused(cost):
     with pytest.raises(ValueError, match="costs must be finite and at least 0"):
         assign([1, cost], [1, 1], [0, 1], 2)
+
+
+def test_counts_stay_equal_if_one_owner_has_all_costly_items():
+    costs = np.repeat([1.0, 0.1], 40)
+    _, loads = assign(costs, [1] * 80, np.repeat([0, 1], 40), 2, True)
+    assert loads[0].tolist() == pytest.approx([22, 22])

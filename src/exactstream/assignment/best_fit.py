@@ -5,8 +5,9 @@ on a sample of the items and ranks, so that all items are usually packed only on
 """
 
 from bisect import bisect_left, bisect_right, insort
-from collections.abc import Iterator
+from functools import partial
 from itertools import islice
+from typing import NamedTuple
 
 import numpy as np
 
@@ -22,42 +23,56 @@ _MAX_SCANNED_BIN_COUNT = 64
 _SLACKS = [0, *(400 * 13**index // 10**index for index in range(31))]
 
 
+class _Shape(NamedTuple):
+    """How a time is divided among the levels, and how the packing starts.
+
+    Attributes:
+        pinned: The capacities of the first levels. The others share the remaining time equally.
+        is_seeded: Whether each bin first gets one of the costliest items. Best fit alone pairs
+            such items, which is worse if it leaves gaps that are too small for any other.
+    """
+
+    level_count: int
+    pinned: tuple[int, ...] = ()
+    is_seeded: bool = False
+
+    def list_capacities(self, time: int) -> list[int]:
+        free_count = self.level_count - len(self.pinned)
+        return [*self.pinned, *[(time - sum(self.pinned)) // free_count] * free_count]
+
+
 def fit_items(problem: Problem, level_count: int, max_time: int) -> IntArray | None:
     """Return each item's bin, or None if no packing is found that may take under `max_time`."""
     sample, bound = _take_sample(problem, level_count), problem.compute_lower_bound()
     times = [bound + bound * slack // 10**6 for slack in _SLACKS]
-    stop = bisect_left(times, max_time)
-    largest_cost, best = int(problem.costs[-1]), None
-    scale = (
-        int(sample.costs.sum()) * problem.world_size,
-        int(problem.costs.sum()) * sample.world_size,
-    )
-
-    for pinned in _list_pinned_capacities(problem, level_count):
-
-        def is_feasible(time: int, pinned: list[int] = pinned) -> bool:
-            if (time - sum(pinned)) // (level_count - len(pinned)) < (
-                1 if pinned else largest_cost
-            ):
-                return False
-            capacities = _list_capacities(time * scale[0] // scale[1], pinned, level_count)
-            return _pack_items(sample, capacities, may_overflow=False) is not None
-
+    stop, best_shape = bisect_left(times, max_time), None
+    for shape in _list_shapes(problem, level_count):
+        is_feasible = partial(_check_sample, problem, sample, shape)
         if stop and is_feasible(times[stop - 1]):
-            stop, best = bisect_left(times, True, hi=stop - 1, key=is_feasible), pinned
+            stop, best_shape = bisect_left(times, True, hi=stop - 1, key=is_feasible), shape
             if is_near(times[stop], bound):
                 break
-    if best is None:
+    if best_shape is None:
         return None
-    results: list[tuple[int, int, IntArray]] = []
+    best_bins, best_time = None, max_time
     for time in times[stop : stop + 5 : 2]:  # The sample can be easier than all items.
-        bins = _pack_items(problem, _list_capacities(time, best, level_count), may_overflow=True)
-        if bins is not None:
+        if (bins := _pack_items(problem, best_shape, time, may_overflow=True)) is not None:
             bins = arrange_bins(problem, bins)
-            results.append((problem.compute_time(bins), len(results), bins))
-            if is_near(min(results)[0], time + (time - bound) // 3):
-                break
-    return min(results)[2] if results else None
+            if (actual_time := problem.compute_time(bins)) < best_time:
+                best_bins, best_time = bins, actual_time
+        if is_near(best_time, time + (time - bound) // 3):
+            break
+    return best_bins
+
+
+def _check_sample(problem: Problem, sample: Problem, shape: _Shape, time: int) -> bool:
+    """Return whether the sample fits into `time`, scaled by the ratio of the mean loads."""
+    capacities = shape.list_capacities(time)
+    if capacities[-1] <= 0 or max(capacities) < problem.costs[-1]:
+        return False
+    time *= int(sample.costs.sum()) * problem.world_size
+    time //= int(problem.costs.sum()) * sample.world_size
+    return _pack_items(sample, shape, time, may_overflow=False) is not None
 
 
 def _take_sample(problem: Problem, level_count: int) -> Problem:
@@ -72,43 +87,61 @@ def _take_sample(problem: Problem, level_count: int) -> Problem:
     )
 
 
-def _list_pinned_capacities(problem: Problem, level_count: int) -> Iterator[list[int]]:
-    """Yield the capacities of the first levels. The other levels share the remaining time.
+def _list_shapes(problem: Problem, level_count: int) -> list[_Shape]:
+    """Return the shapes to try, of which the first have equal levels.
 
-    Levels need not be equal. One that is just as high as the costliest items holds them without
-    a gap, and lets the other levels be lower than those items.
+    A level that is just as high as the costliest items holds them without a gap, and lets the
+    other levels be lower than those items.
     """
     tops = problem.costs[:: -problem.world_size][: level_count - 1].tolist()
     mean_load = int(problem.costs.sum()) // (problem.world_size * level_count)
-    tall_count = max(1, sum(top > mean_load for top in tops))
-    options: list[list[int]] = [[], tops[:tall_count], tops[:1] * (level_count - 1), tops[:1]]
-    return (pinned for index, pinned in enumerate(options) if pinned not in options[:index])
+    tall_tops = tops[: max(1, sum(top > mean_load for top in tops))]
+    options = [
+        tall_tops,
+        tops[:1] * (level_count - 1),
+        [(tops[0] + t) // 2 for t in tops],
+        tops[:1],
+    ]
+    shapes = [_Shape(level_count, is_seeded=level_count == 1), _Shape(level_count)]
+    return list(dict.fromkeys(shapes + [_Shape(level_count, tuple(pinned)) for pinned in options]))
 
 
-def _list_capacities(time: int, pinned: list[int], level_count: int) -> list[int]:
-    free_count = level_count - len(pinned)
-    return pinned + [(time - sum(pinned)) // free_count] * free_count
-
-
-def _pack_items(problem: Problem, capacities: list[int], *, may_overflow: bool) -> IntArray | None:
+def _pack_items(
+    problem: Problem, shape: _Shape, time: int, *, may_overflow: bool
+) -> IntArray | None:
     """Return each item's bin. With `may_overflow`, only `max_tokens` can make this fail."""
-    rooms, bins = np.repeat(capacities, problem.world_size), np.empty_like(problem.costs)
-    group_count = min(len(bins), -(-len(rooms) // _MAX_GROUP_BIN_COUNT))
+    rooms = np.repeat(shape.list_capacities(time), problem.world_size)
+    token_rooms, bins = np.full(len(rooms), problem.max_tokens or 0), np.empty_like(problem.costs)
+    seed_count = min(len(rooms), len(bins)) if shape.is_seeded else 0
+    stop = len(bins) - seed_count
+    bins[stop:] = np.arange(seed_count)
+    rooms[:seed_count] -= problem.costs[stop:]
+    token_rooms[:seed_count] -= problem.token_counts[stop:]
+    group_count = min(stop, -(-len(rooms) // _MAX_GROUP_BIN_COUNT))
     for group in range(group_count):
-        part = slice(group, None, group_count)
-        items = problem._replace(costs=problem.costs[part], token_counts=problem.token_counts[part])
-        pack = _pack_with_token_limit if problem.max_tokens else _pack_by_cost
-        if len(indices := pack(items, rooms[part].tolist(), may_overflow)) < len(items.costs):
+        items, members = slice(group, stop, group_count), slice(group, None, group_count)
+        costs, group_rooms = problem.costs[items], rooms[members].tolist()
+        if problem.max_tokens:
+            indices = _pack_with_token_limit(
+                costs,
+                problem.token_counts[items],
+                group_rooms,
+                token_rooms[members].tolist(),
+                may_overflow,
+            )
+        else:
+            indices = _pack_by_cost(costs, group_rooms, may_overflow)
+        if len(indices) < len(costs):
             return None
-        bins[part] = np.array(indices[::-1]) * group_count + group
+        bins[items] = np.array(indices[::-1]) * group_count + group
     return bins
 
 
-def _pack_by_cost(problem: Problem, rooms: list[int], may_overflow: bool) -> list[int]:
+def _pack_by_cost(costs: IntArray, rooms: list[int], may_overflow: bool) -> list[int]:
     """Return the bins of the items, costliest first, up to the first that does not fit."""
     bin_count, bins = len(rooms), []
     keys = sorted(room * bin_count + index for index, room in enumerate(rooms))
-    for cost in (problem.costs[::-1] * bin_count).tolist():
+    for cost in (costs[::-1] * bin_count).tolist():
         if (position := bisect_left(keys, cost)) == bin_count:
             if not may_overflow:
                 break
@@ -118,15 +151,20 @@ def _pack_by_cost(problem: Problem, rooms: list[int], may_overflow: bool) -> lis
     return bins
 
 
-def _pack_with_token_limit(problem: Problem, rooms: list[int], may_overflow: bool) -> list[int]:
+def _pack_with_token_limit(
+    costs: IntArray,
+    token_counts: IntArray,
+    rooms: list[int],
+    token_rooms: list[int],
+    may_overflow: bool,
+) -> list[int]:
     """Like `_pack_by_cost`. A bin's key is the cost up to which every item fits in both ways."""
-    assert problem.max_tokens
-    costs, bin_count, bins = problem.costs.tolist(), len(rooms), []
-    token_limits = np.maximum.accumulate(problem.token_counts).tolist()
-    cost_limits = [*(problem.costs - 1).tolist(), max(rooms)]  # By the first item over the tokens.
-    token_rooms = [problem.max_tokens] * bin_count
-    keys = sorted(room * bin_count + index for index, room in enumerate(rooms))
-    for cost, token_count in zip(costs[::-1], problem.token_counts[::-1].tolist(), strict=True):
+    bin_count, bins = len(rooms), []
+    token_limits = np.maximum.accumulate(token_counts).tolist()
+    cost_limits = [*(costs - 1).tolist(), max(rooms)]  # By the first item with too many tokens.
+    limits = (cost_limits[bisect_right(token_limits, room)] for room in token_rooms)
+    keys = sorted(room * bin_count + index for index, room in enumerate(map(min, rooms, limits)))
+    for cost, token_count in zip(costs[::-1].tolist(), token_counts[::-1].tolist(), strict=True):
         if (position := bisect_left(keys, cost * bin_count)) == bin_count:
             positions = islice(range(bin_count - 1, -1, -1), _MAX_SCANNED_BIN_COUNT * may_overflow)
             fitting = (p for p in positions if token_rooms[keys[p] % bin_count] >= token_count)

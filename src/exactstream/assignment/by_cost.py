@@ -175,16 +175,17 @@ class _Search:
 
     def _try_greedy(self) -> None:
         problem = self._problem
-        if problem.max_tokens and 100 * self._score <= 101 * self._bound:
-            return  # Ranks that are split afterwards rarely come so close.
+        is_large = self._min_level_count * problem.world_size >= _MAX_BINS_TO_SWAP_AFTER_FIT
+        is_fitted = is_large and self._needs_matching
+        if is_fitted and problem.max_tokens and (np.diff(problem.token_counts) >= 0).all():
+            return  # Best fit is weak only if cheap items can have many tokens.
         options = [assign_longest_first(problem)]
-        if not problem.has_equal_counts and not is_near(
-            problem.compute_time(options[0]), self._bound
-        ):
+        if not problem.has_equal_counts and 2 * problem.costs[0] > problem.costs[-1]:
             # With similar costs, the ranks with more items must get the cheap ones.
             options.append(assign_longest_first(problem._replace(has_equal_counts=True)))
         ranks = min(options, key=problem.compute_time)
-        self._consider_ranks(ranks, needs_matching=True)
+        if not is_fitted or problem.compute_time(ranks) < self._score + self._score // 200:
+            self._consider_ranks(ranks, needs_matching=True)
 
     def _consider_ranks(self, ranks: IntArray, *, needs_matching: bool) -> None:
         problem = self._problem

@@ -66,8 +66,9 @@ def fill_empty_bins(problem: Problem, bins: IntArray) -> IntArray:
     With fewer items than bins, only the empty ranks get one.
     """
     world_size = problem.world_size
-    levels, ranks = np.divmod(bins, world_size)
-    bins = ((np.bincount(levels) > 0).cumsum() - 1)[levels] * world_size + ranks
+    levels, ranks = bins // world_size, bins % world_size
+    new_levels: IntArray = (np.bincount(levels) > 0).cumsum(dtype=np.int64) - 1
+    bins = new_levels[levels] * world_size + ranks
     bin_count = problem.count_levels(bins) * world_size
     units = bins if len(bins) >= bin_count else ranks
     counts = np.bincount(units, minlength=bin_count if len(bins) >= bin_count else world_size)

@@ -15,7 +15,7 @@ from exactstream.order.shuffle import IntArray
 _OFFER_SIZE = 4
 _MAX_ROUND_COUNT = 24
 _MAX_IDLE_ROUND_COUNT = 3  # Consecutive rounds that do not shorten the time.
-_MAX_GAP = 16 << COST_BITS  # Over twice the cost of an offer.
+_MAX_GAP = (2 * _OFFER_SIZE + 1) << COST_BITS  # No exchange closes a larger one.
 _COUNT_WEIGHT = 2 * _MAX_GAP  # Added to each cost, it rules out exchanges that change a count.
 _OFFER_SLOTS = np.arange(_OFFER_SIZE)[:, None]
 
@@ -67,7 +67,7 @@ def _exchange_items(
     offers = offers.reshape(_OFFER_SIZE, -1, high_count)
     low_bins = low_bins.reshape(-1, high_count)
     gaps = np.clip(excesses[high_bins] - excesses[low_bins], 0, _MAX_GAP).astype(np.int32)
-    weights = problem.costs + problem.has_equal_counts * (_COUNT_WEIGHT // 2)
+    weights = problem.costs + problem.has_equal_counts * _COUNT_WEIGHT
     sums = _sum_subsets(np.append(2 * weights, 0).astype(np.int32)[offers])
     new_gaps = np.abs((gaps + sums[:, 1:])[None] - sums[:, None, :1])
     if problem.max_tokens:
