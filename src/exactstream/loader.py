@@ -53,8 +53,8 @@ class Loader:
             An `ElasticBatchSize`, also in a mapping, follows `world_size`.
         seed: Selects the shuffle. Fixed by the first run.
         shuffle: If False, each split follows the files. `split_count=1` then gives file order.
-        transform: Maps a row's dict to any value. An exception makes the row bad. By default, a
-            copy of it runs in a child process, so this process does not see its side effects.
+        transform: Maps a row's dict to any value. An exception makes the row bad. By default, it
+            runs in a child process, so this process does not see its side effects.
         transform_version: Stored in checkpoints. A resume with another value is refused.
         accepted_transform_versions: The other versions from which this loader resumes. The rest
             of a partly delivered row whose tokens have changed is dropped and listed.

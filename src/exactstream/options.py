@@ -188,10 +188,11 @@ class TransformOptions:
     """How the transform runs. No setting changes the rows, their order or the bad rows.
 
     Attributes:
-        thread_count: Threads, for a transform that releases the GIL.
-        process_count: By default, a picklable transform runs in one child process, together with
-            reading and packing. 0 keeps all of that in this process. 1 requires the child
-            process. More add a pool, for a transform that needs several cores and holds the GIL.
+        thread_count: Threads, for a `TransformFactory` that releases the GIL. A plain callable gets
+            as many forks instead, unless `process_count` is 0.
+        process_count: By default, or with 1, the transform runs in one child process. More add a
+            pool, for a transform that needs several cores. With 0, it runs in threads of this
+            process, together with reading and packing, and what it shares must be thread-safe.
         batch_size: If set, the transform maps a list of up to this many rows to a list of results.
             The rows of a call that raises are transformed again one at a time.
         with_context: Whether the transform also receives a `RowContext` (or a list of them).

@@ -28,27 +28,29 @@ def block_call(directory):
     wait_until((directory / "released").exists)
 
 
-def test_every_queued_step_can_be_saved_during_a_blocked_call(arguments, tmp_path):
+def create_blocking_transform(directory):
+    from exactstream.pipeline import progress
+
     def transform_rows(rows):
         if rows[-1]["id"] >= 100:
-            (tmp_path / f"blocked-{rows[0]['id']}").touch()
-            block_call(tmp_path)
-        return [(tmp_path / f"finished-{row['id']}").touch() for row in rows]
+            (directory / f"blocked-{rows[0]['id']}").touch()
+            block_call(directory)
+        return [(directory / f"finished-{row['id']}").touch() for row in rows]
 
+    progress._MIN_REPORTED_FRACTION = 0  # Some progress is then withheld at nearly all times.
+    return transform_rows
+
+
+def test_every_queued_step_can_be_saved_during_a_blocked_call(arguments, tmp_path):
     def is_next_step_blocked(step):
         wait_until(lambda: any(tmp_path.glob(f"*ed-{step}")))
         return (tmp_path / f"blocked-{step}").exists()
 
-    def create_transform():
-        from exactstream.pipeline import progress
-
-        progress._MIN_REPORTED_FRACTION = 0  # Some progress is then withheld at nearly all times.
-        return transform_rows
-
     arguments |= {"index_location": create_corpus(tmp_path, 2000), "global_batch_size": 1}
     arguments |= {"split_count": 1, "shuffle": False, "prefetch_rows": 30}
     options = LoaderOptions(transform=TransformOptions(batch_size=100))  # One call per task.
-    with Loader(**arguments, transform=TransformFactory(create_transform), options=options) as it:
+    factory = TransformFactory(create_blocking_transform, tmp_path)
+    with Loader(**arguments, transform=factory, options=options) as it:
         try:
             step = next(
                 b.step + 1 for b in it if time.sleep(0.02) or is_next_step_blocked(b.step + 1)
@@ -141,10 +143,8 @@ from exactstream.errors import TransformError
 
 location, process_count, call = sys.argv[1:]
 
-evaluate = eval  # A function that names `eval` would not be copied at all.
-
 def transform_row(row):
-    return evaluate(call) if row["id"] == 413 else os.getpid()  # A copy has other results.
+    return eval(call) if row["id"] == 413 else None
 
 options = LoaderOptions(
     transform=TransformOptions(process_count=eval(process_count), timeout_seconds=2)
@@ -166,8 +166,8 @@ def test_only_a_call_that_holds_the_trainers_gil_kills_it(index_location):
     finally:
         for trainer in trainers:
             trainer.kill()
-    assert [trainer.returncode for trainer in trainers] == [-signal.SIGKILL, -signal.SIGKILL, 0]
-    assert all(b"timeout_seconds=2, at row ID 413" in output for output in outputs[:2])
+    assert [trainer.returncode for trainer in trainers] == [-signal.SIGKILL, 0, 0]
+    assert b"timeout_seconds=2, at row ID 413" in outputs[0]
 
 
 @pytest.mark.parametrize("has_loop_thread", [False, True])

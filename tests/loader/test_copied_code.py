@@ -1,4 +1,4 @@
-"""A copied transform has the original's results, also for rows outside the sample."""
+"""A forked transform finds the program's code and files as the trainer does."""
 
 import importlib
 import os
@@ -8,11 +8,9 @@ from pathlib import Path
 import pytest
 
 from exactstream import Loader, TransformFactory
-from exactstream.errors import ConfigurationError
 from tests.loader.test_pipeline_process import read_rows
 from tests.support.progress import save_progress, save_state
 
-FALLBACK_MESSAGE = "runs in the training process"
 MODULE_TEXT = """
 import dataclasses
 import sys
@@ -77,10 +75,9 @@ def module(tmp_path, monkeypatch):
     "lookup",
     ["key", "default", "hash", "hash_argument", "import", "globals", "modules", "subclasses"],
 )
-def test_dynamic_lookup_has_the_trainers_result(arguments, module, lookup, caplog):
+def test_dynamic_lookup_has_the_trainers_result(arguments, module, lookup):
     module.label = "found"
     assert read_rows(arguments, getattr(module, f"use_{lookup}"))[513] == "found"
-    assert (FALLBACK_MESSAGE in caplog.text) == (lookup != "key")
 
 
 def test_copied_module_is_the_namespace_of_its_functions(arguments, module):
@@ -91,32 +88,13 @@ def test_copied_module_is_the_namespace_of_its_functions(arguments, module):
     assert read_rows(arguments, transform, process_count=2)[513] == (True, "found")
 
 
-@pytest.mark.parametrize("lookup", ["globals", "import"])
-def test_required_process_keeps_the_state_of_a_module_with_a_lookup(arguments, module, lookup):
-    module.label = "assigned"
-    functions = module.use_globals, module.get_label, getattr(module, f"use_{lookup}")
-    rows = read_rows(arguments, lambda row: (functions[0](row), functions[1]()), process_count=1)
-    assert rows[513] == ("found", "assigned")
-
-
-def test_required_process_finds_a_copied_module_by_name(arguments, module):
-    assert read_rows(arguments, module.use_modules, process_count=1)[513] == "found"
-
-
-def test_copied_factory_may_test_whether_a_global_exists(arguments):
-    factory = TransformFactory(lambda: lambda _: "table" not in globals())
-    assert all(read_rows(arguments, factory, process_count=1).values())
-
-
 def test_copied_factory_may_use_globals(arguments):
     factory = TransformFactory(lambda: lambda row: row["id"] == 513 and globals()["MODULE_TEXT"])
-    with pytest.raises(ConfigurationError, match="uses the globals of"):
-        read_rows(arguments, factory, process_count=1)
     assert read_rows(arguments, factory)[513] == MODULE_TEXT
 
 
 @pytest.mark.parametrize("first_line", ["café\n", "tea\r\n", "tea\n"])
-def test_open_text_file_keeps_its_offsets(arguments, tmp_path, first_line, caplog):
+def test_open_text_file_keeps_its_offsets(arguments, tmp_path, first_line):
     (path := tmp_path / "captions.txt").write_bytes(f"{first_line}found".encode())
 
     def read_caption(row):
@@ -125,17 +103,22 @@ def test_open_text_file_keeps_its_offsets(arguments, tmp_path, first_line, caplo
 
     with path.open(encoding="utf-8") as file:
         assert read_rows(arguments, read_caption)[513] == "found"
-    assert (FALLBACK_MESSAGE in caplog.text) == (first_line != "tea\n")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the child has another hash seed")
 def test_required_process_has_the_trainers_hashes(arguments, module):
     assert read_rows(arguments, module.use_hash, process_count=1)[513] == "found"
 
 
-def test_restarted_pipeline_has_the_first_environment(arguments, tmp_path, monkeypatch):
+def create_environment_reader():
+    return lambda _: (os.environ["TRANSFORM_MODE"], Path.cwd())
+
+
+@pytest.mark.parametrize("is_plain", [False, True])
+def test_restarted_pipeline_has_the_first_environment(arguments, tmp_path, monkeypatch, is_plain):
     monkeypatch.setenv("TRANSFORM_MODE", "first")
-    factory = TransformFactory(lambda: lambda _: (os.environ["TRANSFORM_MODE"], Path.cwd()))
+    factory = (
+        create_environment_reader() if is_plain else TransformFactory(create_environment_reader)
+    )
     with Loader(**arguments | {"transform": factory}) as loader:
         expected_row, state = next(loader).rows[0], save_state(loader)
         next(loader)

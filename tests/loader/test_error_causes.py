@@ -249,13 +249,17 @@ def test_a_host_without_time_zones_makes_no_row_bad():
     assert subprocess.check_output([sys.executable, "-c", WITHOUT_TIME_ZONES]) == b"ENVIRONMENT\n"
 
 
-def test_a_log_record_can_hold_any_value(job, caplog):
-    def log_values():
-        error = HTTPError("url", 404, "absent", {}, None)
-        extra = {"error": error, "lock": threading.Lock(), "sizes": {"a": [1]}, "keys": {(1,): 2}}
-        logging.getLogger("rows").warning("row %d", 213, extra=extra)
+def create_logging_transform():
+    error = HTTPError("url", 404, "absent", {}, None)
+    extra = {"error": error, "lock": threading.Lock(), "sizes": {"a": [1]}, "keys": {(1,): 2}}
+    return lambda row: (
+        row["id"] == 213 and logging.getLogger("rows").warning("row %d", 213, extra=extra)
+    )
 
-    assert sorted(job.run_workers([create_worker(log_values)])) == GOOD_IDS
+
+def test_a_log_record_can_hold_any_value(job, caplog):
+    worker = {"transform": TransformFactory(create_logging_transform)}
+    assert sorted(job.run_workers([worker])) == GOOD_IDS
     record = next(record for record in caplog.records if record.name == "rows")
     assert (record.getMessage(), record.error) == ("row 213", "HTTP Error 404: absent")
     assert (record.sizes, record.keys) == ({"a": [1]}, "{(1,): 2}")

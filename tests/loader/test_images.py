@@ -288,6 +288,7 @@ class BlankImageFile(ImageFile.ImageFile):
 
 def test_the_trainer_may_register_a_plugin(tmp_path, values, monkeypatch):
     monkeypatch.setitem(Image.OPEN, "BLANK", (BlankImageFile, None))
+    monkeypatch.setattr(Image, "ID", [*Image.ID, "BLANK"])
     values[50] = b"blank"
     factory = TransformFactory(lambda: get_size)
     assert run_epoch(tmp_path, index_images(tmp_path, values), factory)[0].get(50) == (3, 5)

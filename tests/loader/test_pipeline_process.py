@@ -13,6 +13,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -59,12 +60,14 @@ class ProcessBound:
         (list, {}, False),
         (list, {"thread_count": 2}, False),
         (list, {"process_count": 0}, True),
-        (threading.Lock, {}, True),
-        (ProcessBound, {}, True),
-        (ProcessBound, {"thread_count": 2}, True),
+        (threading.Lock, {}, False),
+        (ProcessBound, {}, False),
+        (ProcessBound, {"thread_count": 2}, False),
     ],
 )
-def test_a_closure_runs_in_a_child_if_it_can(arguments, tmp_path, create_state, options, runs_here):
+def test_a_closure_runs_in_a_child_by_default(
+    arguments, tmp_path, create_state, options, runs_here
+):
     state = create_state()
     log = CallLog(tmp_path, lambda row: (row["id"], bool(state)))
     rows = read_rows(arguments, log, 2, **options)
@@ -72,7 +75,7 @@ def test_a_closure_runs_in_a_child_if_it_can(arguments, tmp_path, create_state, 
     assert {process_id == os.getpid() for process_id in log.list_process_ids()} == {runs_here}
 
 
-def test_packing_works_with_a_transform_that_the_child_cannot_unpickle(arguments):
+def test_packing_works_with_a_transform_that_cannot_be_unpickled(arguments):
     def pack_tokens(state):
         def tokenize_row(row):
             return [row["id"]] * (3 + (state is None))
@@ -81,17 +84,6 @@ def test_packing_works_with_a_transform_that_the_child_cannot_unpickle(arguments
             return [row.token_ids.tolist() for batch in loader for row in batch.rows]
 
     assert pack_tokens(ProcessBound()) == pack_tokens("picklable")
-
-
-@pytest.mark.parametrize("create_value", [threading.Lock, ProcessBound, lambda: lambda: 0])
-@pytest.mark.parametrize("row_ids", [[213], GOOD_IDS], ids=["one row", "all rows"])
-def test_results_that_cannot_be_transferred_are_delivered(arguments, create_value, row_ids):
-    def transform(row, context):
-        return context.row_id, create_value() if row["id"] in row_ids else None
-
-    rows = read_rows(arguments, transform, 2, with_context=True)
-    assert all(row[0] == row_id for row_id, row in rows.items())
-    assert sorted(i for i, row in rows.items() if type(row[1]) is type(create_value())) == row_ids
 
 
 @pytest.mark.parametrize("process_count", [None, 2])
@@ -174,15 +166,20 @@ def test_batches_stay_intact_when_their_shared_memory_is_reused(arguments):
 @pytest.mark.parametrize(
     ("function", "message"),
     [
-        (lambda: os.kill(os.getpid(), signal.SIGKILL), "exited with signal 9"),
-        (lambda: os._exit(0), "exited with code 0"),
-        (lambda: sum(range(10**15)), "timeout_seconds=0.5"),  # It never releases the GIL.
+        (partial(signal.raise_signal, signal.SIGKILL), "exited with signal 9"),
+        (partial(os._exit, 0), "exited with code 0"),
+        (partial(sum, range(10**15)), "timeout_seconds=0.5"),  # It never releases the GIL.
     ],
 )
-def test_a_crash_or_hang_names_its_row(arguments, function, message):
+@pytest.mark.parametrize("is_plain", [False, True])
+def test_a_crash_or_hang_names_its_row(arguments, function, message, is_plain):
+    transform = (
+        call_at_row_213(function) if is_plain else TransformFactory(call_at_row_213, function)
+    )
     with pytest.raises(TransformError, match=message) as error:
-        read_rows(arguments, call_at_row_213(function), timeout_seconds=0.5)
-    assert str(error.value).endswith(f"at {ROW_213}")
+        read_rows(arguments, transform, timeout_seconds=0.5)
+    assert f"at {ROW_213}" in str(error.value)
+    assert ("fork of the trainer" in str(error.value)) == (is_plain and "timeout" in message)
 
 
 @pytest.mark.parametrize("process_count", [None, 0])
@@ -236,9 +233,15 @@ def test_a_failed_constructor_leaves_no_process(tmp_path):
     assert set(psutil.Process().children()) <= set(before)
 
 
-def test_the_child_survives_signals_and_the_thread_that_created_the_loader(arguments):
+def create_process_id_reader():
+    return lambda _: os.getpid()
+
+
+@pytest.mark.parametrize(
+    "transform", [create_process_id_reader(), TransformFactory(create_process_id_reader)]
+)
+def test_the_child_survives_signals_and_the_thread_that_created_the_loader(arguments, transform):
     with ThreadPoolExecutor(1) as executor:
-        transform = TransformFactory(lambda: lambda _: os.getpid())
         future = executor.submit(Loader, **arguments, transform=transform)
     with future.result() as loader:
         child_id = next(loader).rows[0]
@@ -303,7 +306,7 @@ def test_a_transform_can_need_an_installed_packages_state(arguments, monkeypatch
     assert read_rows(arguments, transform, batch_size=batch_size) == {i: i + 1000 for i in GOOD_IDS}
 
 
-def test_a_memory_map_is_opened_again_instead_of_copied(arguments, tmp_path):
+def test_a_transform_may_hold_a_large_memory_map(arguments, tmp_path):
     with (path := tmp_path / "table").open("wb") as file:
         file.write(np.arange(-1, 600).tobytes())
         file.truncate(1 << 30)
@@ -367,15 +370,16 @@ def test_signals_end_the_children_of_a_transform(arguments, signal_child, proces
     assert read_rows(arguments, factory, process_count=process_count)[213] == [-n for n in numbers]
 
 
+def create_limited_transform(is_first_step):
+    from exactstream.ipc import shared_memory
+
+    if not is_first_step:
+        shared_memory._MIN_FILE_BYTES = 1 << 20
+    resource.setrlimit(resource.RLIMIT_FSIZE, (2 << 20, 2 << 20))
+    return call_at_row_213(lambda: bytes(4 << 20))
+
+
 @pytest.mark.parametrize("is_first_step", [True, False])
 def test_a_step_buffer_that_cannot_grow_raises(arguments, is_first_step):
-    def create_transform():
-        from exactstream.ipc import shared_memory
-
-        if not is_first_step:
-            shared_memory._MIN_FILE_BYTES = 1 << 20
-        resource.setrlimit(resource.RLIMIT_FSIZE, (2 << 20, 2 << 20))
-        return call_at_row_213(lambda: bytes(4 << 20))
-
     with pytest.raises(MemoryError, match=r"cannot enlarge its shared memory.*ulimit -f"):
-        read_rows(arguments, TransformFactory(create_transform))
+        read_rows(arguments, TransformFactory(create_limited_transform, is_first_step))

@@ -1,4 +1,4 @@
-"""A plain callable gives the results that it has in the trainer, or is refused before any step."""
+"""A plain callable gives the results that it has in the trainer when the loader is created."""
 
 import calendar
 import csv
@@ -12,15 +12,14 @@ import random
 import sys
 import threading
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from functools import partial
 
 import pyarrow
 import pytest
 
 from exactstream import Loader, LoaderOptions, PackingOptions, Source, TransformOptions
-from exactstream.errors import TransformError
-from tests.loader.test_pipeline_process import GOOD_IDS, ProcessBound, read_rows
+from tests.loader.test_pipeline_process import GOOD_IDS, read_rows
 from tests.support.call_log import CallLog
 from tests.support.loader_jobs import create_corpus
 from tests.support.packages import require_packages
@@ -29,7 +28,7 @@ from tests.support.progress import save_progress, save_state
 
 @pytest.fixture
 def io_thread_count():
-    """A process-wide setting that no child process gets. Its default is 8."""
+    """A process-wide setting that no new interpreter gets. Its default is 8."""
     previous_count = pyarrow.io_thread_count()
     pyarrow.set_io_thread_count(3)
     yield 3
@@ -42,24 +41,18 @@ def add_io_thread_count(row):
 
 @pytest.mark.parametrize("process_count", [None, 0, 2])
 @require_packages("transformers")
-def test_a_tokenizer_keeps_the_attributes_that_its_pickle_omits(arguments, process_count, caplog):
+def test_a_tokenizer_keeps_the_attributes_that_its_pickle_omits(arguments, process_count):
     from tokenizers import Tokenizer, models
 
     backend = Tokenizer(models.WordLevel({"unknown": 0}, "unknown"))
     backend.add_special_tokens(["<end>"])
-    tokenizer = backend
-    if process_count == 0:  # The trainer's thread gets a deep copy of this wrapper.
-        from transformers import PreTrainedTokenizerFast
-
-        tokenizer = PreTrainedTokenizerFast(tokenizer_object=backend)
-    getattr(tokenizer, "backend_tokenizer", tokenizer).encode_special_tokens = True
+    backend.encode_special_tokens = True
 
     def tokenize_row(row):  # No sample row has a special token.
         text = "<end>" if row["id"] == 213 else "text"
-        return getattr(tokenizer, "backend_tokenizer", tokenizer).encode(text).ids
+        return backend.encode(text).ids
 
     assert read_rows(arguments, tokenize_row, process_count=process_count)[213] == [0]
-    assert "runs in the training process" not in caplog.text
 
 
 INSTALLED_MODULE = """
@@ -98,10 +91,9 @@ def test_an_installed_package_keeps_its_state(arguments, tmp_path, monkeypatch, 
 
 
 @pytest.mark.parametrize("options", [{}, {"thread_count": 2}], ids=str)
-def test_a_copy_with_other_results_is_not_used(arguments, io_thread_count, options, caplog):
+def test_a_library_keeps_the_trainers_setting(arguments, io_thread_count, options):
     rows = read_rows(arguments, add_io_thread_count, 3, **options)
     assert rows == {row_id: [row_id + io_thread_count] for row_id in GOOD_IDS}
-    assert caplog.text.count("Pass a TransformFactory") == 3
 
 
 @require_packages("torch")
@@ -130,24 +122,11 @@ def test_packed_tokens_are_the_trainers_across_a_resume(arguments, io_thread_cou
     assert sorted(token_ids) == [row_id + io_thread_count for row_id in GOOD_IDS]
 
 
-def test_a_filter_is_compared_too(index_location, io_thread_count):
+def test_a_filter_has_the_trainers_setting(index_location, io_thread_count):
     source = Source(index_location, filter=lambda r: r["id"] % 2 * 5 < pyarrow.io_thread_count())
     with Loader(source, global_batch_size=16) as loader:
         row_ids = sorted(row["id"] for batch in loader for row in batch.rows)
     assert row_ids == [i for i in GOOD_IDS if i % 2 * 5 < io_thread_count]
-
-
-@pytest.mark.usefixtures("io_thread_count")
-@pytest.mark.parametrize("process_count", [1, 2])
-def test_a_later_source_is_refused_before_the_first_step(index_location, tmp_path, process_count):
-    sources = {
-        "early": Source(index_location),
-        "late": Source(create_corpus(tmp_path, 90), {0: 0, 30: 1}, transform=add_io_thread_count),
-    }
-    options = LoaderOptions(transform=TransformOptions(process_count=process_count))
-    loader = Loader(sources, global_batch_size=4, prefetch_rows=0, options=options)
-    with pytest.raises(TransformError, match=r"another result for row.*TransformFactory"), loader:
-        next(loader)
 
 
 def test_a_random_transform_does_not_use_the_trainers_generator(arguments, tmp_path):
@@ -156,7 +135,7 @@ def test_a_random_transform_does_not_use_the_trainers_generator(arguments, tmp_p
     assert os.getpid() not in log.read_row_ids()
 
 
-def test_rows_that_fail_only_in_the_copy_are_delivered(arguments, monkeypatch):
+def test_pillow_keeps_the_trainers_setting(arguments, monkeypatch):
     from PIL import Image, ImageFile
 
     Image.linear_gradient("L").save(stream := io.BytesIO(), "JPEG")
@@ -169,50 +148,33 @@ def test_rows_that_fail_only_in_the_copy_are_delivered(arguments, monkeypatch):
     assert set(read_rows(arguments, load_image).values()) == {(256, 256)}
 
 
-def test_only_the_unpicklable_result_is_computed_again(arguments, tmp_path):
-    log = CallLog(tmp_path, lambda row: threading.Lock() if row["id"] == 213 else None)
-    assert [row_id for row_id, row in read_rows(arguments, log).items() if row] == [213]
-    assert 213 in log.read_row_ids()[os.getpid()]
-    assert os.getpid() not in log.list_process_ids()
-
-
-def test_a_callable_with_an_optional_annotation_runs_in_the_child_process(index_location):
-    def get_row_id(row) -> int | None:
-        return row["id"]
-
-    options = LoaderOptions(transform=TransformOptions(process_count=1))
-    with Loader(
-        index_location, global_batch_size=8, transform=get_row_id, options=options
-    ) as loader:
-        batch = next(loader)
-    assert batch.rows == batch.row_ids
-
-
 def test_a_transform_in_the_trainer_keeps_its_thread_while_idle(tmp_path, monkeypatch):
     """An SQLite connection, for example, works only in the thread that opened it."""
     monkeypatch.setattr("exactstream.threads.IDLE_TIMEOUT_SECONDS", 0.01)
-    state = ProcessBound()
-    state.threads = set()
+    threads = set()
 
     def record_thread(row):
-        state.threads.add(threading.current_thread())
+        threads.add(threading.current_thread())
         return row["id"]
 
     index_location = create_corpus(tmp_path, 400)
+    options = LoaderOptions(transform=TransformOptions(process_count=0))
     with Loader(
-        index_location, global_batch_size=8, prefetch_rows=16, transform=record_thread
+        index_location,
+        global_batch_size=8,
+        prefetch_rows=16,
+        transform=record_thread,
+        options=options,
     ) as loader:
         for batch in loader:
             if batch.step % 20 == 0:
                 time.sleep(0.2)
-    assert len(state.threads) == 1
+    assert len(threads) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the sample rows are compared")
 def test_a_setting_that_affects_no_sample_row_applies(arguments, io_thread_count):
-    with suppress(TransformError):
-        rows = read_rows(arguments, lambda row: row["id"] == 513 and pyarrow.io_thread_count())
-        assert rows[513] == io_thread_count
+    rows = read_rows(arguments, lambda row: row["id"] == 513 and pyarrow.io_thread_count())
+    assert rows[513] == io_thread_count
 
 
 def read_standard_settings():
@@ -226,7 +188,7 @@ def read_standard_settings():
 
 
 @pytest.mark.parametrize("process_count", [None, 2])
-def test_the_copy_has_the_settings_of_the_standard_library(arguments, process_count):
+def test_the_fork_has_the_settings_of_the_standard_library(arguments, process_count):
     with ExitStack() as cleanup:
         cleanup.callback(mimetypes.init, [])  # This creates a new table.
         cleanup.callback(csv.field_size_limit, csv.field_size_limit(1000))

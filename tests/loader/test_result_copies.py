@@ -1,13 +1,11 @@
-"""A result arrives as the transform returned it, although the loader copies its reusable parts."""
+"""A result arrives as the transform returned it, whatever it reuses, or the loader raises."""
 
 import builtins
 import collections
 import io
-import itertools
-import tempfile
-import weakref
-from pathlib import Path
-from types import MappingProxyType, SimpleNamespace
+import json
+import threading
+from types import SimpleNamespace
 from xml.etree import ElementTree
 
 import numpy as np
@@ -16,7 +14,7 @@ import pytest
 
 from exactstream import Loader, TransformFactory
 from exactstream.errors import TransformError
-from tests.loader.test_pipeline_process import GOOD_IDS, read_rows
+from tests.loader.test_pipeline_process import GOOD_IDS, call_at_row_213, read_rows
 from tests.support.packages import require_packages
 
 
@@ -65,23 +63,6 @@ def test_the_views_of_a_graph_stay_current(arguments):
         assert (len(graph.nodes), list(graph.edges), graph.degree[1]) == (3, [(0, 1), (1, 2)], 2)
 
 
-def test_objects_that_depend_on_their_identity_are_kept(arguments, tmp_path):
-    buffer = np.zeros(1)
-
-    def transform_row(row):
-        buffer[0] = row["id"]
-        parent = Node(buffer=buffer, label=MISSING, files=tempfile.TemporaryDirectory(dir=tmp_path))
-        parent.child = Node(get_parent=weakref.ref(parent))
-        return parent
-
-    with pytest.warns(ResourceWarning):  # The results of the sample rows are discarded.
-        rows = read_rows(arguments, transform_row, process_count=0)
-    for row_id, row in rows.items():
-        with row.files as directory:
-            assert Path(directory).is_dir()
-        assert (row.child.get_parent(), row.label, row.buffer[0]) == (row, MISSING, row_id)
-
-
 @pytest.mark.parametrize("process_count", [None, 0])
 def test_new_objects_may_hold_reused_ones(arguments, process_count):
     def create_transform():
@@ -114,48 +95,14 @@ def create_large_values():
     return [np.full(40_000, np.nan), torch.zeros(70_000), [0] * 40_000, dict.fromkeys(range(9000))]
 
 
-def create_nested_table():
-    return [{key: [key] for key in range(9000)}]
-
-
-def create_array_table():
-    return [{key: np.zeros(1000) for key in range(100)}]
-
-
 def create_instance_table():
     return [{key: Node(values=np.zeros(1000), weight=np.float32(key)) for key in range(100)}]
-
-
-def create_nested_instance_table():
-    return [{key: Node(child=Node(values=np.zeros(1000))) for key in range(100)}]
 
 
 def create_tree():
     root = Node(parse=len)
     root.children = [Node(parent=root, values=np.zeros(1000)) for _ in range(100)]
     return root
-
-
-@pytest.mark.parametrize(
-    "create_values",
-    [
-        pytest.param(create_large_values, marks=require_packages("torch")),
-        create_nested_table,
-        create_array_table,
-        create_instance_table,
-        create_nested_instance_table,
-        lambda: [create_tree()],
-    ],
-)
-def test_the_rows_of_a_step_share_large_constants(index_location, create_values):
-    def create_transform():
-        values = create_values()
-        return lambda _: values
-
-    factory = TransformFactory(create_transform)
-    with Loader(index_location, global_batch_size=4, split_count=1, transform=factory) as loader:
-        for values in zip(*next(loader).rows, strict=True):
-            assert len(set(map(id, values))) == 1
 
 
 @require_packages("torch")
@@ -230,7 +177,7 @@ def test_a_copy_may_create_parts_that_refer_to_it(arguments):
 
 
 @pytest.mark.parametrize("process_count", [None, 0])
-def test_images_and_read_only_mappings_may_be_reused(arguments, process_count):
+def test_images_streams_and_mappings_may_be_reused(arguments, process_count):
     pillow = pytest.importorskip("PIL.Image")
     pages, stream = [pillow.new("L", (1, 1), color) for color in range(7)], io.BytesIO()
     pages[0].save(stream, "TIFF", save_all=True, append_images=pages[1:])
@@ -247,8 +194,7 @@ def test_images_and_read_only_mappings_may_be_reused(arguments, process_count):
             image.seek(counts["page"])
             text.seek(0)
             text.write(str(counts["page"]))
-            mapping = MappingProxyType(counts) if process_count == 0 else counts
-            return image, text, getattr(builtins, "frozendict", dict)(counts=mapping)
+            return image, text, getattr(builtins, "frozendict", dict)(counts=counts)
 
         return transform_row
 
@@ -286,7 +232,7 @@ def test_a_large_table_of_instances_may_change_in_some_calls(index_location):
 
 
 @pytest.mark.parametrize("process_count", [None, 0])
-def test_array_views_keep_their_layout(arguments, process_count):
+def test_array_views_keep_their_values(arguments, process_count):
     buffer = np.zeros(4)
 
     def transform_row(row):
@@ -297,8 +243,7 @@ def test_array_views_keep_their_layout(arguments, process_count):
     assert sorted(rows) == GOOD_IDS
     for row_id, (array, view, broadcast, wrapper) in rows.items():
         assert {*broadcast.flat, *wrapper} == {row_id}
-        assert np.shares_memory(array, view) == (process_count == 0)  # A pickle has no views.
-        assert broadcast.strides == (0 if process_count == 0 else 32, 8)
+        assert view.tolist() == array[1:].tolist()
 
 
 class TextNode(str):
@@ -360,87 +305,58 @@ def test_a_reused_buffer_may_be_resized(arguments, options, returns_view):
     assert {i: row[0] for i, row in rows.items()} == {i: i == 213 for i in GOOD_IDS}
 
 
-GLOBAL_BUFFER = [0]
+@pytest.mark.parametrize("options", [{}, {"process_count": 0}, {"batch_size": 1}], ids=str)
+@pytest.mark.parametrize(
+    "wrap_buffer",
+    [
+        lambda buffer: (value for value in buffer),
+        lambda buffer: lambda: buffer,
+        lambda buffer: {"ids": buffer}.values(),
+        lambda buffer: Node(values=buffer, lock=threading.Lock()),
+    ],
+    ids=["generator", "closure", "view", "lock"],
+)
+def test_a_result_that_cannot_be_copied_raises_with_its_row(arguments, wrap_buffer, options):
+    def transform_row(row):
+        return wrap_buffer([0]) if row["id"] == 213 else None
+
+    transform = (lambda rows: [transform_row(*rows)]) if "batch_size" in options else transform_row
+    with pytest.raises(TransformError, match=r"cannot be pickled.*training loop.*row ID 213"):
+        read_rows(arguments, transform, **options)
 
 
 @pytest.mark.parametrize("process_count", [None, 0])
-def test_lazy_values_may_refer_to_reused_objects(arguments, process_count):
-    def create_transform():
-        values, array, queue, last_id = [0], np.zeros(1), collections.deque([[0]]), 0
-        mapping, ordered = {"id": values}, collections.OrderedDict()
-
-        def transform_row(row):
-            nonlocal last_id
-            last_id = values[0] = array[0] = queue[0][0] = GLOBAL_BUFFER[0] = row["id"]
-            ordered.clear()
-            ordered[last_id] = None
-            return [
-                *(mapping.values(), dict(mapping).values(), ordered.keys(), ordered.items()),
-                *(zip(values, [0], strict=True), reversed(values), iter([values]), iter(queue)),
-                *(iter(array), array.flat, itertools.cycle(values), itertools.repeat(values, 1)),
-                *(map(values.__getitem__, [0]), map(lambda i: values[i], [0])),  # noqa: C417
-                *((value for value in values), (last_id for _ in "a")),
-                (GLOBAL_BUFFER[index] for index in range(1)),
-            ]
-
-        return transform_row
-
-    rows = read_rows(arguments, TransformFactory(create_transform), process_count=process_count)
-    assert sorted(rows) == GOOD_IDS
-    for row_id, row in rows.items():
-        assert [np.ravel(next(iter(values)))[0] for values in row] == [row_id] * 17
-        assert (type(row[0]), type(row[2])) == (
-            type({}.values()),
-            type(collections.OrderedDict().keys()),
-        )
-
-
-def test_a_generator_without_reused_objects_stays_lazy(arguments):
-    def transform_row(row):
-        state = {"count": 0}
-
-        def count_calls():
-            while True:
-                state["count"] += 1
-                yield row["id"]
-
-        return state, count_calls(), itertools.cycle([row["id"]])
-
-    for row_id, (state, *iterators) in read_rows(arguments, transform_row, process_count=0).items():
-        assert (state["count"], *map(next, iterators), state["count"]) == (0, row_id, row_id, 1)
-
-
-def test_an_evaluated_generator_raises_where_it_is_used(arguments):
-    buffer = [0]
-
-    def iterate_values(count):
-        for buffer[0] in range(count):
-            yield buffer
-        raise KeyError(count)
+def test_iterators_keys_and_members_may_refer_to_reused_objects(arguments, process_count):
+    values = [0]
+    key = Node(values=values)
 
     def transform_row(row):
-        return itertools.chain(buffer, itertools.count()) if row["id"] == 213 else iterate_values(2)
+        values[0] = row["id"]
+        return reversed(values), map(values.__getitem__, [0]), {key: 1}, {key}
 
-    rows = read_rows(arguments, transform_row, process_count=0)
-    assert [next(rows[1]), next(rows[1])] == [[0], [1]]
-    with pytest.raises(KeyError):
-        next(rows[1])
-    with pytest.raises(TransformError, match="chain of over 1048576 items"):
-        list(rows[213])
+    for row_id, row in read_rows(arguments, transform_row, process_count=process_count).items():
+        first, second, [key_copy], [member] = row
+        assert [*first, *second, *key_copy.values, *member.values] == [row_id] * 4
 
 
-class LazyEncoder:
-    def __init__(self):
-        self.buffer = [0]
+def create_local_class_transform():
+    class Example:
+        pass
 
-    def __call__(self, row):
-        self.buffer[0] = row["id"]
-        return (self.buffer[index] for index in range(1))
+    return lambda _: Example()
 
 
-def test_a_generator_may_refer_to_the_transform(arguments):
-    rows = read_rows(arguments, TransformFactory(LazyEncoder), process_count=0)
-    assert sorted(map(next, rows.values())) == GOOD_IDS
+def test_a_class_that_the_trainer_lacks_raises_with_the_remedy(arguments):
+    with pytest.raises(
+        TransformError, match=r"only in a child process.*module-level class.*row ID"
+    ):
+        read_rows(arguments, TransformFactory(create_local_class_transform))
+
+
+@pytest.mark.parametrize("process_count", [None, 0, 2])
+def test_a_result_may_be_nested_more_deeply_than_pickle_recurses(arguments, process_count):
+    transform = call_at_row_213(lambda: json.loads("[" * 700 + "]" * 700))
+    assert str(read_rows(arguments, transform, process_count=process_count)[213]).count("[") == 700
 
 
 def test_a_large_tree_may_change_and_keeps_the_identity_of_its_nodes(index_location):
@@ -470,14 +386,13 @@ def test_other_new_wrappers_may_hold_a_reused_array(arguments, process_count):
     def transform_row(row):
         buffer[0] = row["id"]
         records = np.array([(buffer, 0)], [("values", object), ("count", int)])
-        views = pyarrow.Tensor.from_numpy(buffer), np.ctypeslib.as_ctypes(buffer)
-        return FinalizedNode(values=buffer), records, ValueError(buffer), *views
+        return FinalizedNode(values=buffer), records, ValueError(buffer), pyarrow.array(buffer)
 
     rows = read_rows(arguments, transform_row, process_count=process_count)
     assert sorted(rows) == GOOD_IDS
-    for row_id, (node, records, error, tensor, array) in rows.items():
-        buffers = [node.values, records["values"][0], error.args[0], tensor.to_numpy(), array]
-        assert [values[0] for values in buffers] == [row_id] * 5
+    for row_id, (node, records, error, array) in rows.items():
+        buffers = [node.values, records["values"][0], error.args[0], array.to_numpy()]
+        assert [values[0] for values in buffers] == [row_id] * 4
 
 
 def test_a_collate_that_reuses_a_list_gives_no_wrong_batch(index_location):
@@ -506,7 +421,6 @@ def test_the_loop_may_recycle_and_modify_collated_arrays(index_location):
             weights *= 0.5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a callable is not copied")
 def test_a_reused_buffer_inside_a_callable_is_copied(arguments):
     buffer = []
 

@@ -4,12 +4,12 @@ import os
 import signal
 import subprocess
 import sys
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
 from itertools import islice
+from operator import itemgetter
 
 import psutil
 import pytest
@@ -80,12 +80,6 @@ def test_replicas_without_a_transform_get_the_same_rows(arguments):
     assert (sorted(row["id"] for row in first), first) == (GOOD_IDS, second)
 
 
-def test_each_replica_creates_its_own_unpicklable_results(arguments):
-    [replicas] = read_replicas(arguments, 1, 2, transform=lambda r: (r["id"], threading.Lock()))
-    first, second = ([row_id for row_id, lock in rows if lock.acquire(False)] for rows in replicas)
-    assert (sorted(first), first) == (GOOD_IDS, second)
-
-
 def test_a_replica_can_lag_by_a_whole_epoch(arguments):
     arguments["prefetch_rows"] = 32
     lagging, leading = open_replica(arguments, 0), open_replica(arguments, 1)
@@ -95,9 +89,13 @@ def test_a_replica_can_lag_by_a_whole_epoch(arguments):
         assert (len(expected), [batch.rows for batch in lagging]) == (37, expected)
 
 
+def create_large_transform():
+    return lambda _: bytes(1 << 19)
+
+
 def test_a_replica_that_lags_beyond_the_memory_limit_causes_a_timeout(arguments):
     options = LoaderOptions(timeouts=TimeoutOptions(peer_seconds=3))
-    changes = {"transform": lambda _: bytes(1 << 19), "options": options}
+    changes = {"transform": TransformFactory(create_large_transform), "options": options}
     lagging, leading = (open_replica(arguments, index, **changes) for index in range(2))
     with lagging, pytest.raises(CoordinationError, match="peer_seconds=3"), leading:
         for _ in leading:
@@ -118,7 +116,9 @@ def test_a_replica_without_a_leader_reuses_its_shared_memory(arguments, monkeypa
     monkeypatch.setattr(RecordReader, "read_record", record_offset)
     # Each replica starts its own process. With `OPTIONS`, one could time out waiting for the other.
     changes = {"prefetch_rows": 32, "options": LoaderOptions()}
-    [replicas] = read_replicas(arguments, 1, 2, transform=lambda row: row["id"], **changes)
+    [replicas] = read_replicas(
+        arguments, 1, 2, transform=TransformFactory(itemgetter, "id"), **changes
+    )
     assert list(map(sorted, replicas)) == [GOOD_IDS] * 2
     assert len(set(offsets)) < len(offsets)
 
@@ -212,13 +212,10 @@ def test_replicas_with_other_arguments_are_refused(arguments, describe_reader):
 
 
 class FailingOriginal:
-    """Fails in its first `failure_count` calls. Its copies are equal, and never fail."""
+    """Fails in its first `failure_count` calls."""
 
-    def __init__(self, failure_count=0):
+    def __init__(self, failure_count):
         self.failure_count = failure_count
-
-    def __reduce__(self):
-        return FailingOriginal, ()
 
     def __call__(self, row):
         self.failure_count -= 1
@@ -245,11 +242,11 @@ def test_a_persistent_sample_failure_in_one_replica_is_refused(arguments):
     ]
     with ThreadPoolExecutor(2) as executor:
         futures = [executor.submit(read_epoch, loader) for loader in loaders]
-    assert all("different results on the replicas" in str(f.exception()) for f in futures)
+    assert all("injected" in str(future.exception()) for future in futures)
 
 
-def test_replicas_that_define_equal_classes_share_a_process(arguments, tmp_path):
-    logs = [CallLog(tmp_path, create_reader("id")) for _ in range(2)]
-    TransformJob(arguments).run_workers([{"transform": log} for log in logs], replica_count=2)
-    [process_id] = logs[0].list_process_ids()
-    assert process_id != os.getpid()
+def test_each_replica_runs_its_own_plain_callable(arguments, tmp_path):
+    log = CallLog(tmp_path, create_reader("id"))
+    [(first, second)] = read_replicas(arguments, 1, 2, transform=log, options=LoaderOptions())
+    assert (sorted(first), first) == (GOOD_IDS, second)
+    assert len(set(log.list_process_ids()) - {os.getpid()}) == 2

@@ -1,5 +1,6 @@
 """A `TransformFactory` is called once by each thread that runs the transform."""
 
+import importlib.util
 import os
 import pickle
 import subprocess
@@ -10,9 +11,9 @@ import tracemalloc
 
 import pytest
 
-from exactstream import Loader, Source, TransformFactory
+from exactstream import Loader, Source, TransformFactory, build_index
 from exactstream.errors import ConfigurationError, TransformError
-from tests.loader.test_pipeline_process import GOOD_IDS, read_rows
+from tests.loader.test_pipeline_process import GOOD_IDS, ProcessBound, read_rows
 from tests.support.loader_jobs import wait_until
 from tests.support.progress import save_state
 
@@ -48,13 +49,15 @@ def test_each_process_that_runs_it_calls_the_factory_once(arguments, factory, tm
     assert (os.getpid() in process_ids) == (options == {"process_count": 0})
 
 
-def test_each_thread_of_a_pool_calls_the_factory_once(arguments, tmp_path):
-    def create_thread_transform():
-        create_transform(tmp_path / "factory.log", modulus=7)
-        thread_id = threading.get_ident()
-        return lambda _: time.sleep(0.001) or (thread_id, threading.get_ident())
+def create_thread_transform(log_path):
+    create_transform(log_path, modulus=7)
+    thread_id = threading.get_ident()
+    return lambda _: time.sleep(0.001) or (thread_id, threading.get_ident())
 
-    rows = read_rows(arguments, TransformFactory(create_thread_transform), thread_count=3)
+
+def test_each_thread_of_a_pool_calls_the_factory_once(arguments, tmp_path):
+    factory = TransformFactory(create_thread_transform, tmp_path / "factory.log")
+    rows = read_rows(arguments, factory, thread_count=3)
     assert all(creator_id == caller_id for creator_id, caller_id in rows.values())
     assert len(set(rows.values())) == len(read_process_ids(tmp_path)) == 3
     assert len(set(read_process_ids(tmp_path)) - {os.getpid()}) == 1
@@ -131,10 +134,14 @@ def test_a_factory_of_the_main_module_returns_its_classes(index_location):
     subprocess.run([sys.executable, "-c", MAIN_PROGRAM, index_location], check=True)
 
 
+def create_mode_reader(config):
+    return lambda _: config["mode"]
+
+
 @pytest.mark.parametrize("table_bytes", [0, 32 << 20])
 def test_a_restarted_pipeline_has_the_arguments_of_the_constructor(arguments, table_bytes):
     config = {"mode": "train", "table": bytes(table_bytes)}
-    factory = TransformFactory(lambda config: lambda _: config["mode"], config)
+    factory = TransformFactory(create_mode_reader, config)
     with Loader(**arguments, transform=factory) as loader:
         config["mode"] = "validation"
         next(loader)
@@ -149,7 +156,7 @@ def test_a_restarted_pipeline_has_the_arguments_of_the_constructor(arguments, ta
 
 
 def test_a_large_pickle_does_not_stay_in_the_trainers_memory(arguments):
-    factory = TransformFactory(lambda _: len, bytes(32 << 20))
+    factory = TransformFactory(create_mode_reader, {"mode": "train", "table": bytes(32 << 20)})
     tracemalloc.start()
     try:
         with Loader(**arguments, transform=factory) as loader:
@@ -157,3 +164,85 @@ def test_a_large_pickle_does_not_stay_in_the_trainers_memory(arguments):
             assert tracemalloc.get_traced_memory()[0] < 32 << 20
     finally:
         tracemalloc.stop()
+
+
+SUBMODULE_PROGRAM = """
+import sys, xml.etree.ElementTree
+from exactstream import Loader, TransformFactory
+
+def create_transform():
+    return lambda row: row["id"] % 10 != 3 or xml.etree.ElementTree.fromstring("<p>a</p>").text
+
+with Loader(sys.argv[1], global_batch_size=64, transform=TransformFactory(create_transform)) as it:
+    print(sum(len(batch.rows) for batch in it))
+"""
+
+
+def test_a_factory_of_the_main_module_keeps_its_imported_submodules(index_location):
+    output = subprocess.check_output([sys.executable, "-c", SUBMODULE_PROGRAM, index_location])
+    assert int(output) == len(GOOD_IDS)
+
+
+trainer_setting = None
+
+
+def create_setting_reader(_argument=None):
+    return lambda _: trainer_setting
+
+
+@pytest.mark.parametrize("process_count", [None, 2])
+def test_an_importable_factory_has_none_of_the_trainers_state(
+    arguments, monkeypatch, process_count
+):
+    monkeypatch.setitem(globals(), "trainer_setting", "assigned")
+    factory = TransformFactory(create_setting_reader)
+    assert set(read_rows(arguments, factory, process_count=process_count).values()) == {None}
+
+
+def test_a_factory_with_an_unpicklable_argument_is_called_in_a_fork(arguments, monkeypatch):
+    monkeypatch.setitem(globals(), "trainer_setting", "assigned")
+    factory = TransformFactory(create_setting_reader, threading.Lock())
+    assert set(read_rows(arguments, factory).values()) == {"assigned"}
+
+
+def test_a_factory_of_a_module_that_was_loaded_from_its_path_works(
+    arguments, tmp_path, monkeypatch
+):
+    (path := tmp_path / "recipe.py").write_text("def create_transform(): return len")
+    spec = importlib.util.spec_from_file_location("recipe_from_path", path)
+    monkeypatch.setitem(sys.modules, spec.name, module := importlib.util.module_from_spec(spec))
+    spec.loader.exec_module(module)
+    assert all(read_rows(arguments, TransformFactory(module.create_transform)).values())
+
+
+def test_a_factory_that_a_child_cannot_load_raises_with_the_remedy(arguments):
+    factory = TransformFactory(create_setting_reader, ProcessBound())
+    with pytest.raises(TransformError, match=r"belongs to another process.*function's result"):
+        read_rows(arguments, factory)
+
+
+# The pipeline process opens its store while this module is in the middle of `import obstore`.
+OBSTORE_MODULE = """
+import sys, time
+
+def delay_import(event, arguments):
+    if event == "import" and arguments[0] == "obstore._obstore":
+        time.sleep(3)
+
+if "obstore" not in sys.modules:
+    sys.addaudithook(delay_import)
+import obstore.store
+
+def create_transform():
+    return len
+"""
+
+
+def test_the_module_of_a_factory_may_import_obstore(bucket, tmp_path, monkeypatch):
+    (tmp_path / "obstore_user.py").write_text(OBSTORE_MODULE)
+    (tmp_path / "rows.jsonl").write_text('{"id": 1}\n' * 8)
+    build_index(tmp_path, f"{bucket.url}/index", pattern="*.jsonl")
+    monkeypatch.syspath_prepend(tmp_path)
+    factory = TransformFactory(importlib.import_module("obstore_user").create_transform)
+    with Loader(f"{bucket.url}/index", global_batch_size=8, transform=factory) as loader:
+        assert next(loader).rows == [1] * 8

@@ -1,7 +1,6 @@
 """Results and errors of a transform that must cost no good row."""
 
 import asyncio
-import os
 import signal
 import sqlite3
 from contextlib import closing, suppress
@@ -58,22 +57,6 @@ def test_an_invalid_query_makes_the_row_bad(arguments):
         return sqlite3.connect(":memory:").execute("select json('{')")
 
     check_row_is_bad(TransformJob(arguments), run_query, "OperationalError")
-
-
-def test_an_environment_error_of_the_trainer_confirms_no_failure(arguments, tmp_path):
-    trainer_id, marker_path = os.getpid(), tmp_path / "has-failed"
-
-    def transform_row(row):
-        if row["id"] == 213 and os.getpid() != trainer_id:
-            raise ValueError("a setting of the trainer is missing")
-        if row["id"] == 213 and not marker_path.exists():
-            marker_path.touch()
-            raise ConnectionError("the server is unavailable")
-        return True
-
-    job = TransformJob(arguments)
-    assert sorted(job.run_workers([{"transform": transform_row}])) == GOOD_IDS
-    assert marker_path.exists() and job.list_failures() == []
 
 
 def test_an_animated_image_keeps_its_frames(arguments, tmp_path):

@@ -7,16 +7,13 @@ import functools
 import io
 import sqlite3
 import sys
-import threading
 import time
-from concurrent.futures import Future
 from types import ModuleType, SimpleNamespace
 
 import numpy as np
 import pytest
 
 from exactstream import Loader, LoaderOptions, Source, TransformFactory, TransformOptions
-from exactstream.errors import TransformError
 from tests.loader.test_pipeline_process import GOOD_IDS, read_rows
 from tests.loader.test_plain_callables import add_io_thread_count, io_thread_count  # noqa: F401
 from tests.support.transform_jobs import TransformJob
@@ -82,11 +79,17 @@ def set_recursion_limit():
     sys.setrecursionlimit(previous_count)
 
 
-def test_the_same_rows_reach_the_recursion_limit(arguments, mode, set_recursion_limit):
+def create_recursive_transform():
+    return recurse_near_the_limit
+
+
+@pytest.mark.parametrize(
+    "transform", [recurse_near_the_limit, TransformFactory(create_recursive_transform)]
+)
+def test_the_same_rows_reach_the_recursion_limit(arguments, mode, set_recursion_limit, transform):
     """These are also the bad rows of release 4c9f779 with default options."""
     set_recursion_limit(1000)
-    factory = TransformFactory(lambda: recurse_near_the_limit)
-    assert list_bad_ids(arguments, factory, **mode) == list(range(587, 600))
+    assert list_bad_ids(arguments, transform, **mode) == list(range(587, 600))
 
 
 @pytest.mark.parametrize("world_size", [1, 3])
@@ -113,7 +116,7 @@ def test_a_transform_may_reuse_its_buffers(arguments, mode, batch_size):
 
 
 @pytest.mark.parametrize("process_count", [None, 0])
-def test_buffers_of_any_type_are_copied_beside_resources(arguments, process_count):
+def test_buffers_of_any_type_are_copied(arguments, process_count):
     torch = pytest.importorskip("torch")
 
     def list_buffers(result):
@@ -130,11 +133,10 @@ def test_buffers_of_any_type_are_copied_beside_resources(arguments, process_coun
         result = SimpleNamespace(
             buffers=[torch.zeros(1), array.array("i", [0]), collections.deque([0])],
             slots=Slots(bytearray(1)),
-            pair=Pair(memoryview(bytearray(1)), "name"),
+            pair=Pair(bytearray(1), "name"),
             mapping=collections.UserDict(ids=[0]),
             objects=np.array([[0], None], object),
             stream=io.BytesIO(b"\0"),
-            resources=(threading.Lock(), Future(), object()),
         )
         result.cycle = result
 
@@ -149,7 +151,6 @@ def test_buffers_of_any_type_are_copied_beside_resources(arguments, process_coun
     for row_id, row in rows.items():
         assert [buffer[0] for buffer in list_buffers(row)] == [row_id % 256] * 8
         assert row.cycle is row
-    assert len({row.resources for row in rows.values()}) == 1
 
 
 def create_tokenizer():
@@ -173,16 +174,10 @@ def count_tokens(tokenizer):
     return len(title_ids), len(tokenizer.encode("a" * 9)), len(tokenizer.tokenize("a" * 9))
 
 
-@pytest.mark.parametrize("process_count", [None, 0])
-def test_the_threads_of_a_pool_may_call_one_tokenizer(arguments, process_count):
+def test_the_threads_of_a_pool_may_call_one_tokenizer(arguments):
     pytest.importorskip("transformers")
-
-    def create_transform():
-        tokenizer = get_cached_tokenizer()
-        return lambda _: count_tokens(tokenizer)
-
-    transform = create_transform() if process_count == 0 else TransformFactory(create_transform)
-    rows = read_rows(arguments, transform, thread_count=4, process_count=process_count)
+    tokenizer = get_cached_tokenizer()
+    rows = read_rows(arguments, lambda _: count_tokens(tokenizer), thread_count=4)
     assert set(rows.values()) == {(2, 9, 9)}
 
 
@@ -202,13 +197,8 @@ def test_collate_may_reach_the_trainers_tokenizer_in_any_way(arguments, path):
 
 
 @pytest.mark.usefixtures("io_thread_count")
-def test_a_difference_behind_a_filter_commits_no_result_of_the_copy(arguments, index_location):
+def test_a_transform_behind_a_filter_has_the_trainers_setting(index_location):
     source = Source(index_location, filter=lambda row: row["id"] > 300)
-    job = TransformJob(arguments | {"index_location": source, "transform": add_io_thread_count})
-    with pytest.raises(TransformError, match=r"results may be wrong.*process_count=0"):
-        job.run_workers([{}] * 2)
-    assert job.get_committed_step() == 0
-    options = LoaderOptions(transform=TransformOptions(process_count=0))
-    with Loader(**job.arguments, options=options) as loader:
+    with Loader(source, global_batch_size=16, transform=add_io_thread_count) as loader:
         rows = sorted(row for batch in loader for row in batch.rows)
     assert rows == [[row_id + 3] for row_id in GOOD_IDS if row_id > 300]

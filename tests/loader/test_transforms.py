@@ -156,7 +156,7 @@ def test_a_batched_transform_must_return_one_result_per_row(arguments):
     with pytest.raises(TransformError, match="each of its 4 rows, got 3 results"):
         run_epoch(arguments, TransformFactory(lambda: lambda rows: rows[1:]), batch_size=4)
     with pytest.raises(TransformError, match=r"its 1 rows, got 0 results, at .*\(row ID \d+\)$"):
-        run_epoch(arguments, lambda rows: rows[1:], batch_size=4)  # The sample comes first.
+        run_epoch(arguments, lambda rows: rows[1:], batch_size=1)
 
 
 def test_stop_iteration_in_collate_does_not_end_the_epoch(arguments):

@@ -1,4 +1,4 @@
-"""Runs a function of this package in a new interpreter. Every child process starts here.
+"""Runs a function of this package in a new interpreter, and has the parts that a fork shares.
 
 `multiprocessing` does not fit: `fork` hangs obstore, `spawn` runs the caller's script again, and
 its pools leave named semaphores behind after SIGKILL.
@@ -13,11 +13,11 @@ import subprocess
 import sys
 import threading
 import traceback
-from collections.abc import Mapping
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import ExitStack, contextmanager, suppress
 from importlib import import_module
 from io import FileIO
-from typing import NamedTuple, NoReturn
+from typing import NamedTuple, NoReturn, Protocol
 
 from exactstream.ipc.descriptors import close_in_forks
 from exactstream.ipc.resource_tracker import detach_resource_tracker
@@ -34,7 +34,7 @@ _PROGRAM = (
     f"from {__name__} import run_child; run_child(*sys.argv[1:4])"
 )
 # A child ends by SIGKILL, which would discard what a transform has printed to a buffer.
-_DEFAULT_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "PYTHONUNBUFFERED": "1"}
+DEFAULT_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "PYTHONUNBUFFERED": "1"}
 
 # Another thread's fork would inherit the child's descriptors. `Popen` waits until one is closed.
 _fork_lock = threading.RLock()
@@ -59,59 +59,59 @@ def read_process_context() -> ProcessContext:
     return ProcessContext(dict(os.environ), directory, paths)
 
 
-class ChildProcess:
-    """Starts a process that calls a function with a `Link`, and does not wait for it.
-
-    Only SIGKILL ends the process: a preemption signal reaches every process of a job, and the last
-    checkpoint follows that signal.
-
-    Args:
-        target: The function, as "module:function". This process does not import the module.
-        default_environment: Variables that apply unless this process has them.
-        leads_group: Whether the child starts a process group, all of which is killed with it.
-        context: An earlier result of `read_process_context`. The default is the current one.
+class ChildEnds(NamedTuple):
+    """The parent's ends of a new child's link and exit pipe, and the descriptors of the child's.
 
     Attributes:
-        link: The other end of the function's link.
-        exit_pipe: Linux kills the child, even if it hangs, once no process has this pipe open.
-
-    Raises:
-        OSError: The process could not be started.
+        keep_child_ends: Keeps `open_child_ends` from closing `descriptors`, in a fork.
     """
 
-    def __init__(
-        self,
-        target: str,
-        default_environment: Mapping[str, str] | None = None,
-        *,
-        leads_group: bool = False,
-        context: ProcessContext | None = None,
-    ) -> None:
+    link: Link
+    exit_pipe: FileIO
+    descriptors: tuple[int, int]
+    keep_child_ends: Callable[[], object]
+
+
+@contextmanager
+def open_child_ends() -> Iterator[ChildEnds]:
+    """Start the child in this block. It inherits a mask that blocks all signals."""
+    with _fork_lock, ExitStack() as parent_ends, ExitStack() as child_ends:
+        parent_socket, child_socket = socket.socketpair()
+        link = Link(parent_ends.enter_context(parent_socket))
+        child_ends.callback(os.close, link_descriptor := child_socket.detach())
+        read_descriptor, write_descriptor = os.pipe()
+        child_ends.callback(os.close, read_descriptor)
+        exit_pipe = parent_ends.enter_context(FileIO(write_descriptor, "w"))
+        close_in_forks(exit_pipe)
+        previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        child_ends.callback(signal.pthread_sigmask, signal.SIG_SETMASK, previous_mask)
+        yield ChildEnds(link, exit_pipe, (link_descriptor, read_descriptor), child_ends.pop_all)
+        parent_ends.pop_all()
+
+
+class _Process(Protocol):
+    pid: int
+
+    def wait(self) -> int: ...
+
+    def kill(self) -> None: ...
+
+
+class ChildHandle:
+    """A started child process.
+
+    Only SIGKILL ends it: a preemption signal reaches every process of a job, and the last
+    checkpoint follows that signal.
+
+    Attributes:
+        link: The other end of the child's link.
+        exit_pipe: Linux kills the child, even if it hangs, once no process has this pipe open.
+    """
+
+    def __init__(self, ends: ChildEnds, process: _Process, *, leads_group: bool) -> None:
+        self.link, self.exit_pipe = ends.link, ends.exit_pipe
+        self._process = process
         self._leads_group, self._parent_id = leads_group, os.getpid()
-        current_context = read_process_context()
-        environment, directory, paths = context or current_context
-        changes_directory = directory != current_context.directory and os.access(directory, os.X_OK)
-        with _fork_lock, ExitStack() as parent_ends, ExitStack() as child_ends:
-            parent_socket, child_socket = socket.socketpair()
-            self.link = Link(parent_ends.enter_context(parent_socket))
-            child_ends.enter_context(child_socket)
-            read_descriptor, write_descriptor = os.pipe()
-            child_ends.callback(os.close, read_descriptor)
-            self.exit_pipe = parent_ends.enter_context(FileIO(write_descriptor, "w"))
-            close_in_forks(self.exit_pipe)
-            descriptors = (child_socket.fileno(), read_descriptor)
-            # The child inherits the mask, and keeps it until `_discard_signals`.
-            previous_mask = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-            child_ends.callback(signal.pthread_sigmask, signal.SIG_SETMASK, previous_mask)
-            self._process = subprocess.Popen(
-                [*_list_interpreter_arguments(), target, *map(str, descriptors), *paths],
-                stdin=subprocess.DEVNULL,
-                pass_fds=descriptors,
-                process_group=0 if leads_group else None,
-                env={**_DEFAULT_ENVIRONMENT, **(default_environment or {}), **environment},
-                cwd=directory if changes_directory else None,
-            )
-            parent_ends.pop_all()
 
     def describe_exit(self) -> str:
         """Wait for the process, whose link has closed, and return text such as "code 3"."""
@@ -146,6 +146,42 @@ class ChildProcess:
                 os.killpg(self._process.pid, signal.SIGKILL)
 
 
+class ChildProcess(ChildHandle):
+    """Starts an interpreter that calls a function with a `Link`, and does not wait for it.
+
+    Args:
+        target: The function, as "module:function". This process does not import the module.
+        default_environment: Variables that apply unless this process has them.
+        leads_group: Whether the child starts a process group, all of which is killed with it.
+        context: An earlier result of `read_process_context`. The default is the current one.
+
+    Raises:
+        OSError: The process could not be started.
+    """
+
+    def __init__(
+        self,
+        target: str,
+        default_environment: Mapping[str, str] | None = None,
+        *,
+        leads_group: bool = False,
+        context: ProcessContext | None = None,
+    ) -> None:
+        current_context = read_process_context()
+        environment, directory, paths = context or current_context
+        changes_directory = directory != current_context.directory and os.access(directory, os.X_OK)
+        with open_child_ends() as ends:
+            process = subprocess.Popen(
+                [*_list_interpreter_arguments(), target, *map(str, ends.descriptors), *paths],
+                stdin=subprocess.DEVNULL,
+                pass_fds=ends.descriptors,
+                process_group=0 if leads_group else None,
+                env={**DEFAULT_ENVIRONMENT, **(default_environment or {}), **environment},
+                cwd=directory if changes_directory else None,
+            )
+        super().__init__(ends, process, leads_group=leads_group)
+
+
 def _list_interpreter_arguments() -> list[str]:
     """Repeat the flags of this interpreter that can change what a transform returns or raises.
 
@@ -160,21 +196,33 @@ def _list_interpreter_arguments() -> list[str]:
 
 
 def run_child(target: str, link_descriptor: str, pipe_descriptor: str) -> NoReturn:
-    """The main function of a `ChildProcess`. It exits without waiting for other threads."""
-    try:
-        for descriptor in (link_descriptor, pipe_descriptor):
-            os.set_inheritable(int(descriptor), False)
-        if sys.platform == "linux":
-            _exit_with_pipe(int(pipe_descriptor))
-        _discard_signals()
-        detach_resource_tracker()
+    """The main function of a `ChildProcess`."""
+
+    def import_function() -> Callable[[Link], None]:
         module_name, function_name = target.split(":")
         gc.disable()
-        function = getattr(import_module(module_name), function_name)
+        function: Callable[[Link], None] = getattr(import_module(module_name), function_name)
         gc.freeze()
+        return function
+
+    run_child_function(import_function, int(link_descriptor), int(pipe_descriptor))
+
+
+def run_child_function(
+    get_function: Callable[[], Callable[[Link], None]], link_descriptor: int, pipe_descriptor: int
+) -> NoReturn:
+    """Prepare a new child, call its function, and exit without waiting for other threads."""
+    try:
+        for descriptor in (link_descriptor, pipe_descriptor):
+            os.set_inheritable(descriptor, False)
+        if sys.platform == "linux":
+            _exit_with_pipe(pipe_descriptor)
+        _discard_signals()
+        detach_resource_tracker()
+        function = get_function()
         gc.enable()
         with suppress(LinkClosedError):
-            function(Link(socket.socket(fileno=int(link_descriptor))))
+            function(Link(socket.socket(fileno=link_descriptor)))
     except BaseException:
         traceback.print_exc()
         os._exit(1)

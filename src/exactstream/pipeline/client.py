@@ -4,12 +4,14 @@ import math
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
-from concurrent.futures import Future
+from collections.abc import Callable, Sequence
+from concurrent.futures import wait
 from contextlib import suppress
 from queue import Empty, SimpleQueue
+from typing import Any
 
 from exactstream.errors import TransformError, describe_error
+from exactstream.ipc.child_process import ChildHandle
 from exactstream.ipc.rpc import LinkClosedError
 from exactstream.order.events import PlannerEvent, ProbeFailure, SequencerEvent
 from exactstream.order.sequencer import Sequencer
@@ -23,12 +25,9 @@ from exactstream.pipeline.step_queue import (
     PipelineStatus,
     StepQueue,
 )
-from exactstream.pipeline.trainer_pool import TrainerPool, replace_missing_results
-from exactstream.storage.retry import timeout_handler
 from exactstream.threads import disable_wakeup_preemption
 from exactstream.transform.call_monitor import CallMonitor
-from exactstream.transform.caller import TransformResult, TransformTask
-from exactstream.transform.results import Definitions, thread_definitions
+from exactstream.transform.results import unpickle_result
 
 # A refill holds the GIL for about 0.4 ms, plus 50 us for each step. The queue has the steps of this
 # duration, and is refilled once half of them are consumed. See journal/event-driven-pipeline.md.
@@ -43,8 +42,7 @@ class PipelineClient(StepQueue):
     """Keeps the next few of the steps in shared memory unpickled and collated, in a thread.
 
     Args:
-        pool: Has the original of the transform.
-        definitions: Those of the pickled transform.
+        forks: Those that run the transform for the process.
         monitor: That of `handle.calls`.
         fail_run: Receives the error if the process ends unexpectedly.
     """
@@ -55,8 +53,7 @@ class PipelineClient(StepQueue):
         settings: PipelineSettings,
         state: JobState,
         collator: Collator | None,
-        pool: TrainerPool | None,
-        definitions: Definitions,
+        forks: Sequence[ChildHandle],
         monitor: CallMonitor,
         send_event: Callable[[SequencerEvent], None],
         fail_run: Callable[[Exception], None],
@@ -68,10 +65,9 @@ class PipelineClient(StepQueue):
         self.send_event = send_event
         self.fail_run = fail_run
         self._handle = handle
-        self._definitions = definitions
         self._monitor = monitor
-        self._pool = pool
-        self._checks_images = state.phase.checks_images
+        self._forks = forks
+        self._has_link = True
         self._main_cause: str | None = None
         self._wakeups: SimpleQueue[None] = SimpleQueue()
         self._record_sizes: deque[int] = deque()  # Of the unpickled steps.
@@ -92,6 +88,13 @@ class PipelineClient(StepQueue):
             read = self._handle.link.start_call("find_blocking_read").result(_REPLY_SECONDS)
         return read
 
+    def transform_rows(self, source_index: int, epoch: int, row_ids: list[int]) -> list[Any]:
+        call = self._handle.link.start_call("transform_rows", source_index, epoch, row_ids)
+        while not wait([call], _REPLY_SECONDS).done:
+            if self._is_closed or not self._has_link:
+                raise TransformError(f"the pipeline ended before it transformed {row_ids=}")
+        return list(map(unpickle_result, call.result()))
+
     def close(self) -> None:
         self._is_closed = True
         super().close()
@@ -107,19 +110,28 @@ class PipelineClient(StepQueue):
     def set_main_cause(self, cause: str | None) -> None:
         self._main_cause = cause
 
-    def run_task(self, task: TransformTask) -> Future[TransformResult]:
-        assert self._pool
-        return self._pool.answer_task(task, self._settings.indexes, self._definitions)
+    def report_fork_exit(self, fork_index: int) -> str:
+        """Fail the run, and return the result of `describe_exit`."""
+        cause = self._forks[fork_index].describe_exit()
+        self._report_exit(f"a child process exited with {cause}")
+        return cause
 
     def _handle_link_error(self, error: Exception) -> None:
+        self._has_link = False
         if self._is_closed:
             return
         if isinstance(error, LinkClosedError):
-            message = self._handle.describe_exit()
-            if rows := self._monitor.describe_calls():
-                message += f" in the transform, at {rows}"
+            self._report_exit(self._handle.describe_exit())
         else:
-            message = f"a message of the pipeline process caused {describe_error(error)}"
+            self._report_failure(
+                f"a message of the pipeline process caused {describe_error(error)}"
+            )
+
+    def _report_exit(self, message: str) -> None:
+        rows = self._monitor.describe_calls()
+        self._report_failure(f"{message} in the transform, at {rows}" if rows else message)
+
+    def _report_failure(self, message: str) -> None:
         # Another replica's process also exits if that replica has been refused. The coordinator
         # answers the event with the run's first error.
         if self._handle.process:
@@ -130,8 +142,6 @@ class PipelineClient(StepQueue):
         self._handle.link.send_message("handle_event", event)
 
     def _run(self) -> None:
-        thread_definitions.set(self._definitions)
-        timeout_handler.set(self.report_read_timeout)
         disable_wakeup_preemption()
         has_more_steps = True
         while not self._is_closed:
@@ -159,9 +169,6 @@ class PipelineClient(StepQueue):
             if (entry := decode_record(record)) is None:
                 self.end_steps(None)
                 return False
-            replace_missing_results(
-                entry.step, self._settings, self._pool, checks_images=self._checks_images
-            )
             self._record_sizes.append(len(record))
             byte_count += len(record)
             self.add_step(entry)

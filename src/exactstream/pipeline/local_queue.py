@@ -1,5 +1,7 @@
 """A pipeline that runs in a thread of the trainer."""
 
+from typing import Any
+
 from exactstream.order.events import PlannerEvent
 from exactstream.order.state import JobState
 from exactstream.pipeline.collation import Collator
@@ -27,6 +29,9 @@ class LocalStepQueue(StepQueue):
 
     def find_blocking_read(self) -> tuple[float, str] | None:
         return self._pipeline.find_blocking_read()
+
+    def transform_rows(self, source_index: int, epoch: int, row_ids: list[int]) -> list[Any]:
+        return self._pipeline.transform_rows(source_index, epoch, row_ids)
 
     def close(self) -> None:
         super().close()  # First, because the pipeline returns the freed memory to the system.

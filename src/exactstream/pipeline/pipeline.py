@@ -29,6 +29,7 @@ from exactstream.order.packing import PackedSequences
 from exactstream.order.state import JobState
 from exactstream.order.steps import SOURCE_INDEX, Step, StepBoundary
 from exactstream.pipeline.row_processor import RowProcessor
+from exactstream.pipeline.row_requests import transform_requested_rows
 from exactstream.pipeline.scheduler import Scheduler
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.pipeline.step_queue import (
@@ -90,6 +91,7 @@ class Pipeline:
 
     Attributes:
         consumed_step_count: The steps that no longer count towards the prefetch limits.
+        transform_rows: See `transform_requested_rows`.
     """
 
     _output: PipelineOutput
@@ -103,6 +105,7 @@ class Pipeline:
     ) -> None:
         job, indexes = settings.job, settings.indexes
         self.settings = settings
+        self.transform_rows = partial(transform_requested_rows, settings, state, pool)
         self._send_event = send_event
         recorder = BadRowRecorder(job, send_event, settings.lists_as_numpy)
         self.describe_main_cause = recorder.describe_main_cause
@@ -142,8 +145,6 @@ class Pipeline:
 
     def start(self, output: PipelineOutput) -> None:
         self._output = output
-        if self.settings.rank == 0:
-            self._probes.prefetch_samples()
         flush_progress, name = self._scheduler.flush_progress, "exactstream-progress"
         self._thread.start()
         watch_thread = partial(self._flush_while_blocked, flush_progress)
@@ -259,12 +260,10 @@ class Pipeline:
         self._unanswered_event = None
         self._send_resume_blocks()
         self._output_steps()
-        has_capacity = processor.has_capacity and not self._probes.is_blocking
+        has_capacity = processor.has_capacity
         task = scheduler.take_task() if has_capacity else None
         is_busy = self._start_reads(now) or bool(task) or (has_capacity and scheduler.can_advance)
-        self._is_waiting_for_planner = not is_busy and (
-            scheduler.is_waiting_for_planner or self._probes.is_waiting_for_request
-        )
+        self._is_waiting_for_planner = not is_busy and scheduler.is_waiting_for_planner
         if not is_busy or now >= self._status_time:
             self._status_time = now + _STATUS_SECONDS * is_busy
             self._publish_status(*scheduler.measure_prefetch())

@@ -8,11 +8,14 @@ import socket
 import threading
 import time
 import traceback
-from collections.abc import Mapping
+from collections import deque
+from collections.abc import Callable, Mapping
+from concurrent.futures import Future
 from dataclasses import replace
 from functools import partial
 from typing import Any
 
+from exactstream.errors import TransformError
 from exactstream.formats.images import pillow_setup_hooks
 from exactstream.index.reader import IndexSnapshot
 from exactstream.ipc.rpc import Link, LinkClosedError, forward_log_records
@@ -33,8 +36,11 @@ from exactstream.pipeline.settings import PipelineSettings
 from exactstream.pipeline.step_queue import PipelineStatus, PrefetchedStep, ResumeBlocks
 from exactstream.reading.statistics import sum_statistics
 from exactstream.storage import StorageOptions
+from exactstream.threads import DaemonThreadPool
 from exactstream.transform.call_monitor import CallTable
-from exactstream.transform.library_settings import LibrarySettings, apply_settings
+from exactstream.transform.pillow_settings import PillowSettings, apply_pillow_settings
+from exactstream.transform.pool_process import TransformProcess, start_factory_process
+from exactstream.transform.results import PickledResult, pickle_result
 
 _MAX_LAG_BYTES = 128 << 20  # Of the steps that one replica has consumed and another has not.
 _MIN_LAG_STEP_COUNT = 2  # Allowed whatever their size.
@@ -72,7 +78,7 @@ class _PipelineServer:
 
     _writer: RecordWriter
     _call_memory: SharedMemory
-    _library_settings: LibrarySettings
+    _pillow_settings: PillowSettings
 
     def __init__(self) -> None:
         self.replica_threads: list[threading.Thread] = []
@@ -81,6 +87,8 @@ class _PipelineServer:
         self._accepts_replicas = True
         self._sent_events: list[SequencerEvent] = []  # For the replicas that may still connect.
         self._pool: ChildPool | None = None
+        self._unused_forks: deque[TransformProcess] = deque()
+        self._request_threads = DaemonThreadPool(None, "request")
         self._pipeline: Pipeline | None = None
         self._status = PipelineStatus()
         self._event_count = 0
@@ -93,8 +101,6 @@ class _PipelineServer:
                 link.send_message("send_event", event)
             link.send_message("set_main_cause", self._main_cause)
             self._trainers += (trainer := _Trainer(self, link),)
-            if self._pool:
-                self._pool.resend_tasks(link)
         return trainer
 
     def serve_trainer(self, trainer: _Trainer) -> None:
@@ -120,23 +126,31 @@ class _PipelineServer:
         self._writer = RecordWriter(SharedMemory(step_descriptor))
         self._call_memory = SharedMemory(call_descriptor)
 
-    def set_library_settings(self, settings: LibrarySettings) -> None:
-        self._library_settings = settings
-        apply_settings(settings.at_start)
-        pillow_setup_hooks.append(partial(apply_settings, settings.for_images))
+    def set_pillow_settings(self, settings: PillowSettings) -> None:
+        self._pillow_settings = settings
+        pillow_setup_hooks.append(partial(apply_pillow_settings, settings))
 
-    def load_transform(
-        self, pickled_caller: bytes, has_plain_callable: bool, options: TransformOptions
-    ) -> None:
-        calls = CallTable(options, self._call_memory)
-        self._pool = ChildPool(
-            pickled_caller,
-            has_plain_callable,
-            options,
-            calls,
-            self._library_settings,
-            self._list_links,
-        )
+    def add_fork(self, descriptor: int) -> None:
+        link, trainer_link = Link(socket.socket(fileno=descriptor)), self._trainers[0].link
+        fork_index = len(self._unused_forks)
+
+        def describe_exit() -> str:
+            return str(trainer_link.start_call("report_fork_exit", fork_index).result())
+
+        self._unused_forks.append(TransformProcess(link, describe_exit, link.close))
+
+    def load_transform(self, pickled_caller: bytes, options: TransformOptions) -> None:
+        """Without `pickled_caller`, the forks run the transform."""
+        # This thread and the transform's may both import obstore. One that imports its native
+        # submodules while the other initializes it gets an empty namespace package instead.
+        import obstore  # noqa: F401
+
+        transform: bytes | Callable[[], TransformProcess] = pickled_caller
+        if not pickled_caller:
+            transform = self._unused_forks.popleft
+        elif (options.process_count or 0) > 1:
+            transform = partial(start_factory_process, pickled_caller, self._pillow_settings)
+        self._pool = ChildPool(transform, options, CallTable(options, self._call_memory))
         pillow_setup_hooks.insert(0, self._pool.load_pillow_settings)
 
     def start_pipeline(
@@ -191,6 +205,19 @@ class _PipelineServer:
     def find_blocking_read(self) -> tuple[float, str] | None:
         return self._pipeline.find_blocking_read() if self._pipeline else None
 
+    def transform_rows(
+        self, source_index: int, epoch: int, row_ids: list[int]
+    ) -> Future[list[bytes]]:
+        def pickle_results() -> list[bytes]:
+            if self._pipeline is None:
+                raise TransformError("the pipeline process has failed to start its pipeline")
+            return [
+                r.data if type(r) is PickledResult else pickle_result(r, checks_images=False)
+                for r in self._pipeline.transform_rows(source_index, epoch, row_ids)
+            ]
+
+        return self._request_threads.submit_task(pickle_results)
+
     # The methods of `PipelineOutput`.
 
     def add_step(self, entry: PrefetchedStep) -> None:
@@ -210,11 +237,12 @@ class _PipelineServer:
 
     def set_status(self, status: PipelineStatus) -> None:
         assert self._pipeline
+        pool_nanoseconds = self._pool.sum_process_nanoseconds() if self._pool else 0
         with self._lock:
             self._send_main_cause()
             self._status = status._replace(
                 is_waiting_for_replica=self._is_waiting_for_replica,
-                cpu_nanoseconds=time.process_time_ns(),
+                cpu_nanoseconds=time.process_time_ns() + pool_nanoseconds,
                 **sum_statistics(self._pipeline.settings.indexes.values())._asdict(),
             )
             self._writer.write_counters(self._status)

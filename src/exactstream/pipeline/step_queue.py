@@ -201,6 +201,16 @@ class StepQueue(ABC):
         """See `storage.retry.find_blocking_read`. This can wait for the pipeline process."""
 
     @abstractmethod
+    def transform_rows(self, source_index: int, epoch: int, row_ids: list[int]) -> list[Any]:
+        """Read and transform any rows of a source, and return their results in that order.
+
+        Any thread may call this. It waits for the store and for the transform's current task.
+
+        Raises:
+            TransformError: A row is bad, filtered or excluded, or the pipeline has ended.
+        """
+
+    @abstractmethod
     def _forward_event(self, event: PlannerEvent) -> None: ...
 
     @abstractmethod

@@ -109,7 +109,10 @@ class CallTable:
 
 
 class CallMonitor:
-    """Logs the 1st, 2nd, 4th, ... slow call, and passes the error of a timeout to `fail_run`."""
+    """Logs the 1st, 2nd, 4th, ... slow call, and passes the error of a timeout to `fail_run`.
+
+    `remedy` is appended to both messages.
+    """
 
     def __init__(
         self,
@@ -119,6 +122,7 @@ class CallMonitor:
         fail_run: Callable[[Exception], None],
         *,
         logs_slow_calls: bool = True,
+        remedy: str = "",
     ) -> None:
         self.table = table
         self.slow_call_count = 0
@@ -126,6 +130,7 @@ class CallMonitor:
         self._load_timeout_seconds = max(options.timeout_seconds, _MIN_LOAD_TIMEOUT_SECONDS)
         self._indexes = indexes
         self._fail_run = fail_run
+        self._remedy = remedy and f". {remedy}"
         self._logs_slow_calls = logs_slow_calls
         self._first_seen: dict[CallRecord, tuple[tuple[int, int], float]] = {}
         self._check_time = 0.0
@@ -163,22 +168,22 @@ class CallMonitor:
 
     def _report_timeout(self, describe_rows: Callable[[], str]) -> None:
         limit = f"timeout_seconds={self._options.timeout_seconds:g}"
-        self._fail_run(
-            TransformError(f"the transform did not return within {limit}, at {describe_rows()}")
-        )
+        message = f"the transform did not return within {limit}, at {describe_rows()}"
+        self._fail_run(TransformError(message + self._remedy))
 
     def _report_load_timeout(self) -> None:
         self._fail_run(
             TransformError(
                 f"unpickling or creating the transform takes over {self._load_timeout_seconds:g} "
-                "s. If that is expected, raise TransformOptions.timeout_seconds"
+                f"s. If that is expected, raise TransformOptions.timeout_seconds{self._remedy}"
             )
         )
 
     def _log_call(self, describe_rows: Callable[[], str]) -> None:
         logger.warning(
-            "The transform takes over %g s at %s (slow call %d of this run)",
+            "The transform takes over %g s at %s (slow call %d of this run)%s",
             _SLOW_CALL_SECONDS,
             describe_rows(),
             self.slow_call_count,
+            self._remedy if self.slow_call_count == 1 else "",
         )

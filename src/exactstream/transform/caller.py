@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 
 from exactstream.errors import TransformError
 from exactstream.formats.images import has_decoded_images, load_images, pickle_rows
+from exactstream.transform.digests import compute_value_digest
 from exactstream.transform.factory import TransformFactory
 from exactstream.transform.failures import (
     FILTERED,
@@ -17,8 +18,13 @@ from exactstream.transform.failures import (
     classify_error,
     format_traceback,
 )
-from exactstream.transform.result_copies import Copies, copy_result
-from exactstream.transform.tokenizer_locks import install_tokenizer_locks
+from exactstream.transform.results import (
+    IMMUTABLE_TYPES,
+    PickledResult,
+    ResultError,
+    pickle_result,
+    unpickle_result,
+)
 
 LOADING_INDEX = -1  # The row index in `progress` while the transform is unpickled or created.
 _MAX_TRACEBACK_COUNT = 256
@@ -68,7 +74,6 @@ class TransformTask(NamedTuple):
     is_unbatched: bool = False  # Whether a batched transform gets one row per call.
     row_keys: RowKeys | None = None
     source_runs: SourceRuns = ()
-    is_filter_only: bool = False  # Whether the rows that a filter keeps get the result None.
     unfiltered_sources: Collection[str] = ()  # Their filters are not applied.
     checks_images: bool = True  # See `Phase.checks_images`.
 
@@ -96,6 +101,9 @@ class TransformCaller:
     """Calls `function`, or a source's own filter and transform. None keeps the row as is.
 
     One thread uses a caller, because a factory's settings and clients can be bound to its thread.
+
+    Attributes:
+        returns_pickles: Whether a mutable result stays a `PickledResult`, for another process.
     """
 
     function: RowFunction | None
@@ -104,23 +112,18 @@ class TransformCaller:
     source_functions: dict[str, tuple[RowFunction | None, RowFunction | None]] = field(
         default_factory=dict
     )
+    returns_pickles: bool = False
     _tracebacks: dict[str, str] = field(default_factory=dict)  # By cause: formatting is slow.
     _created_functions: dict[TransformFactory, RowFunction] = field(default_factory=dict)
-    _large_copies: Copies = field(default_factory=dict)
 
     def list_functions(self) -> list[RowFunction]:
         """Return every filter and transform, as the user has passed it."""
         functions = [self.function, *(f for pair in self.source_functions.values() for f in pair)]
         return [function for function in functions if function is not None]
 
-    def find_plain_callables(self, source_name: str) -> tuple[bool, bool]:
-        """Return whether the source has a filter, and a transform, that is no factory."""
-        predicate, function = self._get_functions(source_name)
-        return is_plain_callable(predicate), is_plain_callable(function)
-
-    def copy_for_thread(self) -> "TransformCaller":
+    def copy_for_thread(self, *, returns_pickles: bool) -> "TransformCaller":
         """Return a caller that creates its own functions from the factories."""
-        return replace(self, _created_functions={}, _large_copies={})
+        return replace(self, returns_pickles=returns_pickles, _created_functions={})
 
     def call_factories(self, progress: memoryview) -> None:
         """Create all functions now. Otherwise the first row that needs one creates it."""
@@ -144,8 +147,7 @@ class TransformCaller:
             if predicate is not None and has_filter:
                 predicate = self._resolve_function(predicate, progress)
                 indices = self._call_filter(predicate, call, indices)
-            if not task.is_filter_only:
-                self._call_transform(function, call, indices, has_filter=has_filter)
+            self._call_transform(function, call, indices, has_filter=has_filter)
         return call.values, call.failures
 
     def _get_functions(self, source_name: str) -> tuple[RowFunction | None, RowFunction | None]:
@@ -168,7 +170,6 @@ class TransformCaller:
         kept_indices = []
         for index in indices:
             progress[0] = index
-            install_tokenizer_locks()
             try:
                 if predicate(rows[index]):
                     kept_indices.append(index)
@@ -197,12 +198,14 @@ class TransformCaller:
             self._call_batches(self._resolve_function(function, progress), call, indices, size)
             return
         function = self._resolve_function(function, progress)
+        needs_copy = self.returns_pickles or not is_unchanged
         for index in indices:
             progress[0], row = index, rows[index]
-            install_tokenizer_locks()
             try:
                 holder = [function(row, contexts[index]) if contexts else function(row)]
-                values[index] = row if is_unchanged else self._copy_result(holder, row, task)
+                values[index] = self._copy_result(holder, task) if needs_copy else row
+            except ResultError:
+                raise
             except BaseException as error:
                 failures[index] = self._describe_error(error)
 
@@ -213,7 +216,6 @@ class TransformCaller:
         columns = [rows, contexts] if contexts else [rows]
         for batch in (indices[start : start + size] for start in range(0, len(indices), size)):
             progress[0] = batch[0]
-            install_tokenizer_locks()
             try:
                 results = function(*(list(map(column.__getitem__, batch)) for column in columns))
             except BaseException as error:
@@ -228,16 +230,23 @@ class TransformCaller:
             _check_results(results, len(batch))
             for index, holder in zip(batch, results, strict=True):
                 try:
-                    values[index] = self._copy_result(holder, rows[index], task)
+                    values[index] = self._copy_result(holder, task)
+                except ResultError:
+                    raise
                 except Exception as error:
                     failures[index] = self._describe_error(error)
 
-    def _copy_result(self, holder: list[Any], row: Any, task: TransformTask) -> Any:
+    def _copy_result(self, holder: list[Any], task: TransformTask) -> Any:
         """Copy or convert `holder[0]`, before a call that could reuse its buffers."""
         try:
             if self.convert_result:
                 return self.convert_result(holder[0])
-            return copy_result(holder, row, self._large_copies, checks_images=task.checks_images)
+            if type(holder[0]) in IMMUTABLE_TYPES:
+                return holder[0]
+            data = pickle_result(holder[0], checks_images=task.checks_images)
+            if not self.returns_pickles:
+                return unpickle_result(data)
+            return PickledResult(data, compute_value_digest(holder[0]) if task.is_unbatched else 0)
         finally:
             holder.clear()  # A remaining view would keep that call from resizing its buffer.
 
@@ -249,10 +258,6 @@ class TransformCaller:
         if len(self._tracebacks) < _MAX_TRACEBACK_COUNT:
             self._tracebacks[failure.cause] = text
         return failure._replace(traceback=text)
-
-
-def is_plain_callable(function: RowFunction | None) -> bool:
-    return not isinstance(function, TransformFactory | None)
 
 
 def _get_row(row: Any, _context: object = None) -> Any:

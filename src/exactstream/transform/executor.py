@@ -1,4 +1,4 @@
-"""Runs transform tasks in the calling thread, in a thread pool or in child processes."""
+"""Runs transform tasks in threads of this process, or in other processes."""
 
 import threading
 from collections.abc import Callable, Iterator
@@ -17,38 +17,35 @@ from exactstream.transform.caller import (
     TransformResult,
     TransformTask,
 )
-from exactstream.transform.failures import Failure
-from exactstream.transform.isolation import isolate_tokenizers
-from exactstream.transform.library_settings import LibrarySettings
 from exactstream.transform.pool_process import TransformProcess
+from exactstream.transform.results import load_result
 
 
 class TransformPool:
     """Runs each task in a single thread or process, and records its calls in `calls`.
 
     Args:
-        caller: The transform; with `options.process_count`, the result of `pickle_transform`.
+        caller: The transform, or a function that returns a process for each thread of the pool.
         calls: The table to use instead of a new one.
-        library_settings: Those of the trainer, for child processes.
+        returns_pickles: Whether a result may be a `PickledResult`.
 
     Attributes:
         size: The number of tasks that can run at once. With 0, callers wait for each task.
-        needs_samples: Whether the first step must wait for `check_sample` of every source.
     """
 
     def __init__(
         self,
-        caller: TransformCaller | bytes,
+        caller: TransformCaller | Callable[[], TransformProcess],
         options: TransformOptions,
         calls: CallTable | None = None,
-        library_settings: LibrarySettings | None = None,
+        *,
+        returns_pickles: bool = False,
     ) -> None:
-        self.caller = caller
         self.options = options
         self.size = options.pool_size
-        self.needs_samples = False
         self.calls = calls or CallTable(options)
-        self._library_settings = library_settings or LibrarySettings()
+        self._caller = caller
+        self._returns_pickles = returns_pickles
         self._threads = DaemonThreadPool(max(1, self.size), "transform")
         self._unused_records = iter(self.calls.records)
         self._thread_records: dict[int, CallRecord] = {}
@@ -68,13 +65,9 @@ class TransformPool:
     def run_task(self, task: TransformTask) -> TransformResult:
         return self.submit_task(task).result()
 
-    def check_sample(self, source_name: str, create_task: Callable[[], TransformTask]) -> None:
-        """A pool that runs a copy of the transform compares it with the original here."""
-
-    def check_failure(
-        self, source_name: str, create_task: Callable[[], TransformTask], failure: Failure
-    ) -> TransformResult | None:
-        """Return the original's result if the task's row fails only in a copy of the transform."""
+    def sum_process_nanoseconds(self) -> int:
+        """Return the CPU time of the pool's processes."""
+        return sum(process.cpu_nanoseconds for process in list(self._processes.values()))
 
     def close(self) -> None:
         self._threads.close()
@@ -94,29 +87,31 @@ class TransformPool:
 
     def _get_thread_caller(self, record: CallRecord) -> TransformCaller:
         if record not in self._thread_callers:
-            assert isinstance(self.caller, TransformCaller)
-            caller = isolate_tokenizers(self.caller) if self.size > 1 else self.caller
-            self._thread_callers[record] = caller.copy_for_thread()
+            assert isinstance(self._caller, TransformCaller)
+            caller = self._caller.copy_for_thread(returns_pickles=self._returns_pickles)
+            self._thread_callers[record] = caller
         return self._thread_callers[record]
 
     def _get_process(self, record: CallRecord) -> TransformProcess:
         if record not in self._processes:
-            assert isinstance(self.caller, bytes)
-            self._processes[record] = TransformProcess(
-                self.caller, self._library_settings, self.calls.memory, record.offset
-            )
+            assert not isinstance(self._caller, TransformCaller)
+            self._processes[record] = process = self._caller()
+            process.set_progress(self.calls.memory, record.offset)
         return self._processes[record]
 
     def _load_in_this_thread(self) -> None:
         with self._record_task() as record:
-            self._get_thread_caller(record).call_factories(record.progress)
+            if isinstance(self._caller, TransformCaller):
+                self._get_thread_caller(record).call_factories(record.progress)
+            else:
+                self._get_process(record).call_factories()
 
     def _run_in_this_thread(self, task: TransformTask) -> TransformResult:
         with self._record_task(task.row_keys) as record:
             try:
-                if not isinstance(self.caller, bytes):
+                if isinstance(self._caller, TransformCaller):
                     return self._get_thread_caller(record).transform_rows(task, record.progress)
-                return self._get_process(record).transform_rows(task)
+                values, failures = self._get_process(record).transform_rows(task)
             except TransformError as error:
                 if record.progress[0] == LOADING_INDEX:
                     raise
@@ -124,3 +119,4 @@ class TransformPool:
                 row_indices = range(record.progress[0], len(task.rows))[:call_size]
                 rows = " or ".join(map(task.describe_row, row_indices))
                 raise TransformError(f"{error}, at {rows}") from None
+        return values if self._returns_pickles else list(map(load_result, values)), failures

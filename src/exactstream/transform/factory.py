@@ -13,8 +13,9 @@ class TransformFactory:
 
     Each thread that runs the transform calls `function` once, before its first row, even if
     several sources share the factory. Only the arguments are copied from the trainer, so the
-    transform may hold a tokenizer, a client or a lock. The process imports `function` by name; one
-    of `__main__`, a lambda or a nested function is copied with the variables that it uses.
+    transform may hold a tokenizer, a client or a lock. A new interpreter imports `function` by
+    name. If it cannot, as for a function of `__main__`, a lambda or a nested function, or if an
+    argument cannot be pickled, the factory is called in a fork, like a plain callable.
 
     An exception of `function` makes no row bad: the loader raises `TransformError`. Calling the
     factory with a row applies the transform in the calling process.

@@ -10,8 +10,6 @@ import time
 from collections import Counter, deque
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Future
-from contextlib import suppress
-from functools import partial
 from itertools import chain, cycle, islice
 from typing import Any, NamedTuple
 
@@ -108,11 +106,6 @@ class FailureClassifier:
         if not self.first_accepted_id.done():
             self.first_accepted_id.set_result(row_id)
 
-    def check_sample(self, rows: Sequence[SourceRow]) -> None:
-        """Let the pool compare its copy of the transform with the original."""
-        with suppress(RecursionError):  # A row is nested too deeply to be pickled.
-            self.pool.check_sample(self._source_name, partial(self._create_task, rows))
-
     def transform_rows(self, rows: Sequence[SourceRow]) -> TransformResult:
         """Call the transform once per row, in order, in a single thread or process."""
         values, failures = self.pool.run_task(self._create_task(rows))
@@ -190,16 +183,6 @@ class FailureClassifier:
                 confirmed_count = 0
         failure = _select_main_failure(row_failures)
         self._attempt_counts.setdefault(failure.cause, 1)
-        create_task = partial(self._create_task, [row])
-        with suppress(RecursionError):  # As in `check_sample`.
-            while result := self.pool.check_failure(self._source_name, create_task, failure):
-                if (trainer_failure := result[1].get(0, FILTERED)) == FILTERED:
-                    return RowResult(result[0][0], result[1].get(0))
-                if _check_quotation(trainer_failure, row).kind is FailureKind.BAD_ROW:
-                    break
-                self._check_retryable(row, trainer_failure, retry_count)
-                _sleep_before_retry(retry_count)
-                retry_count += 1
         return RowResult(None, failure)
 
     def find_good_row(

@@ -1,9 +1,10 @@
-"""Both sides of one process of a transform pool."""
+"""Both sides of a process that runs the transform for a `TransformPool` of another process."""
 
-import pickle
+import time
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from typing import Any, cast
+from typing import Any
 
 from exactstream.errors import TransformError, describe_error
 from exactstream.formats.images import import_pillow, pillow_setup_hooks
@@ -11,91 +12,117 @@ from exactstream.ipc.child_process import ChildProcess
 from exactstream.ipc.rpc import Link, LinkClosedError
 from exactstream.ipc.shared_memory import SharedMemory
 from exactstream.transform.caller import TransformCaller, TransformResult, TransformTask
-from exactstream.transform.library_settings import (
-    LibrarySettings,
-    apply_settings,
+from exactstream.transform.factory_pickle import load_factories
+from exactstream.transform.failures import FailureKind
+from exactstream.transform.pillow_settings import (
+    PillowSettings,
+    apply_pillow_settings,
     read_pillow_settings,
 )
-from exactstream.transform.results import load_transform, pickle_results
 
 
-class TransformProcess(ChildProcess):
-    """The child writes the index of its current row to `memory` at `progress_offset`."""
+class TransformProcess:
+    """Calls the `TransformService` at the other end of `link`.
+
+    Args:
+        describe_exit: See `ChildHandle.describe_exit`.
+        close: Ends the process, or the link if it is another's.
+
+    Attributes:
+        cpu_nanoseconds: That of the process, as of its last task.
+    """
 
     def __init__(
-        self,
-        pickled_caller: bytes,
-        settings: LibrarySettings,
-        memory: SharedMemory,
-        progress_offset: int,
+        self, link: Link, describe_exit: Callable[[], str], close: Callable[[], None]
     ) -> None:
-        super().__init__(f"{__name__}:serve_transform", {"TOKENIZERS_PARALLELISM": "false"})
-        arguments = (pickled_caller, settings, progress_offset)
-        self.link.send_message("set_transform", *arguments, files=[memory])
+        self.close = close
+        self.cpu_nanoseconds = 0
+        self._link = link
+        self._describe_exit = describe_exit
+
+    def set_progress(self, memory: SharedMemory, offset: int) -> None:
+        """Have the process write the index of its current row to `memory` at `offset`."""
+        self._link.send_message("set_progress", offset, files=[memory])
 
     def transform_rows(self, task: TransformTask) -> TransformResult:
         picklable_task = task._replace(describe_row=str, row_keys=None)
-        return cast(TransformResult, pickle.loads(self._call("transform_rows", picklable_task)))
+        values, failures, self.cpu_nanoseconds = self._call("transform_rows", picklable_task)
+        return values, failures
 
-    def read_pillow_settings(self) -> tuple[bytes, ...]:
+    def call_factories(self) -> None:
+        self._call("call_factories")
+
+    def read_pillow_settings(self) -> PillowSettings:
         """Return the settings that the process has once it has called the factories."""
         return tuple(self._call("read_pillow_settings"))
 
     def _call(self, method_name: str, *arguments: object) -> Any:
-        call = self.link.start_call(method_name, *arguments)
+        call = self._link.start_call(method_name, *arguments)
         try:
             while not call.done():
-                self.link.handle_message(None)
+                self._link.handle_message(None)
         except LinkClosedError:
-            cause = self.describe_exit()
-            raise TransformError(f"the transform's process exited with {cause}") from None
-        if error := call.exception():
+            cause = self._describe_exit()
+            raise TransformError(f"a child process exited with {cause} in the transform") from None
+        if isinstance(error := call.exception(), TransformError):
+            raise error
+        if error:
             raise TransformError(f"the transform's process failed with {describe_error(error)}")
         return call.result()
 
 
-def serve_transform(link: Link) -> None:
-    """The main function of the child."""
-    link.handle_messages(_TransformService())
+def start_factory_process(pickled_caller: bytes, settings: PillowSettings) -> TransformProcess:
+    """Start a new interpreter for the result of `pickle_factories`."""
+    process = ChildProcess(f"{__name__}:serve_factories", {"TOKENIZERS_PARALLELISM": "false"})
+    process.link.send_message("set_factories", pickled_caller, settings)
+    return TransformProcess(process.link, process.describe_exit, process.close)
 
 
-class _TransformService:
-    def set_transform(
-        self,
-        pickled_caller: bytes,
-        settings: LibrarySettings,
-        progress_offset: int,
-        descriptor: int,
-    ) -> None:
-        self._caller: TransformCaller | bytes = pickled_caller
-        self._progress = SharedMemory(descriptor).get_view(progress_offset, 8).cast("q")
-        apply_settings(settings.at_start)
-        pillow_setup_hooks.extend(
-            [self._call_factories, partial(apply_settings, settings.for_images)]
-        )
+def serve_factories(link: Link) -> None:
+    """The main function of that interpreter."""
+    link.handle_messages(TransformService(None))
 
-    def read_pillow_settings(self) -> tuple[bytes, ...]:
-        self._load_caller().call_factories(self._progress)
+
+class TransformService:
+    """The target of a `TransformProcess`. Without a `caller`, it needs `set_factories` first.
+
+    `remedy` is appended to the traceback of each failure that can stop the job.
+    """
+
+    def __init__(self, caller: TransformCaller | None, remedy: str = "") -> None:
+        self._remedy = remedy
+        self._caller = caller and caller.copy_for_thread(returns_pickles=True)
+
+    def set_factories(self, pickled_caller: bytes, settings: PillowSettings) -> None:
+        self._pickled_caller = pickled_caller
+        pillow_setup_hooks.extend([self._try_factories, partial(apply_pillow_settings, settings)])
+
+    def set_progress(self, offset: int, descriptor: int) -> None:
+        self._progress = SharedMemory(descriptor).get_view(offset, 8).cast("q")
+
+    def call_factories(self) -> None:
+        self._get_caller().call_factories(self._progress)
+
+    def read_pillow_settings(self) -> PillowSettings:
+        self.call_factories()
         import_pillow()
         return read_pillow_settings()
 
-    def transform_rows(self, task: TransformTask) -> bytes:
-        """Return the pickled result, or raise with `progress[0]` at the responsible row."""
-        result = self._load_caller().transform_rows(task, self._progress)
-        try:
-            return b"".join(pickle_results(result))
-        except Exception:
-            for index, value in enumerate(result[0]):
-                self._progress[0] = index
-                pickle_results(value)
-            raise
+    def transform_rows(self, task: TransformTask) -> tuple[Any, ...]:
+        """Raise with `progress[0]` at the responsible row."""
+        values, failures = self._get_caller().transform_rows(task, self._progress)
+        for index, failure in failures.items():
+            if self._remedy and failure.traceback and failure.kind is not FailureKind.BAD_ROW:
+                failures[index] = failure._replace(traceback=f"{failure.traceback}\n{self._remedy}")
+        return values, failures, time.process_time_ns()
 
-    def _load_caller(self) -> TransformCaller:
-        if isinstance(self._caller, bytes):
-            self._caller = load_transform(self._caller)
+    def _get_caller(self) -> TransformCaller:
+        if self._caller is None:
+            caller = load_factories(self._pickled_caller)
+            self._caller = caller.copy_for_thread(returns_pickles=True)
         return self._caller
 
-    def _call_factories(self) -> None:
+    def _try_factories(self) -> None:
         """A task's images are opened while it is unpickled, where no exception can be reported."""
         with suppress(Exception):  # The task's call raises it again.
-            self._load_caller().call_factories(self._progress)
+            self.call_factories()

@@ -15,14 +15,13 @@ from exactstream.order.events import (
     ProbeReport,
     ProbeRequest,
 )
-from exactstream.order.state import JobSettings, JobState, list_required_sources
+from exactstream.order.state import JobSettings, JobState
 from exactstream.order.token_rows import convert_token_ids
-from exactstream.reading.source_rows import SourceRow, read_rows
+from exactstream.reading.source_rows import SourceRow
 from exactstream.transform.digests import compute_value_digest
 from exactstream.transform.failure_classifier import FailureClassifier
 from exactstream.transform.probes import (
     answer_probe,
-    choose_sample,
     has_usable_content,
     load_probe_rows,
 )
@@ -56,29 +55,10 @@ class ProbeQueue:
         self._submit_read = submit_read
         self._send_event = send_event
         self._probes: list[_PendingProbe] = []
-        self._sample_reads: dict[str, Future[list[SourceRow]]] = {}
         self._packs_plain_rows = job.packing is not None and not classifiers
         self._stored_digests = {(o.row_id, o.digest) for s in state.samples.values() for o in s}
-        needs_samples = any(classifier.pool.needs_samples for classifier in classifiers.values())
-        self._awaited_samples = set(list_required_sources(job, state) if needs_samples else ())
         for name, classifier in classifiers.items():
             classifier.first_accepted_id.add_done_callback(partial(self._report_accepted_row, name))
-
-    @property
-    def is_blocking(self) -> bool:
-        """Whether rows must wait for the samples that decide where the transform runs."""
-        return bool(self._awaited_samples)
-
-    @property
-    def is_waiting_for_request(self) -> bool:
-        return self.is_blocking and not self._probes
-
-    def prefetch_samples(self) -> None:
-        """Rank 0 calls this before its other reads, because all ranks wait for these samples."""
-        for name in self._awaited_samples:
-            self._sample_reads[name] = self._submit_read(
-                partial(choose_sample, self._indexes[name])
-            )
 
     def add_request(self, request: ProbeRequest) -> None:
         self._probes.append(_PendingProbe(request))
@@ -89,7 +69,6 @@ class ProbeQueue:
         A failure ends the run on every rank.
         """
         request_count = len(self._probes)
-        includes_samples |= self.is_blocking
         for probe in [p for p in self._probes if includes_samples or not p.request.is_sample]:
             try:
                 event: AuditEvent | None = self._try_answer(probe)
@@ -102,7 +81,7 @@ class ProbeQueue:
 
     def _try_answer(self, probe: _PendingProbe) -> ProbeReport | None:
         request, index = probe.request, self._indexes[probe.request.source]
-        load_rows = partial(self._load_rows, request)
+        load_rows = partial(load_probe_rows, request, index, self._lists_as_numpy)
         if index.has_high_latency and not has_usable_content(request, self._lists_as_numpy):
             probe.rows = probe.rows or self._submit_read(load_rows)
             if not probe.rows.done():
@@ -110,20 +89,7 @@ class ProbeQueue:
         rows = probe.rows.result() if probe.rows else load_rows()
         classifier = self._classifiers.get(request.source)
         compute_digest = self._choose_digest_function(rows)
-        report = answer_probe(request, rows, classifier, self._lists_as_numpy, compute_digest)
-        if request.is_sample:
-            self._awaited_samples.discard(request.source)
-        return report
-
-    def _load_rows(self, request: ProbeRequest) -> list[SourceRow]:
-        index = self._indexes[request.source]
-        if not request.is_sample or request.source not in self._sample_reads:
-            return load_probe_rows(request, index, self._lists_as_numpy)
-        # A checkpoint's sample has the same rows, unless exclusions or a filter have changed it.
-        rows = {row.row_id: row for row in self._sample_reads.pop(request.source).result()}
-        row_ids = request.row_ids or list(rows)
-        other_rows = read_rows(index, [i for i in row_ids if i not in rows], request.epoch)
-        return [*(rows[i] for i in row_ids if i in rows), *other_rows]
+        return answer_probe(request, rows, classifier, self._lists_as_numpy, compute_digest)
 
     def _choose_digest_function(self, rows: list[SourceRow]) -> Callable[[Any], int]:
         """Digest a packed token row as `TransformCaller` converts it, even if the job has none.

@@ -46,8 +46,6 @@ def answer_probe(
     compute_digest: Callable[[Any], int],
 ) -> ProbeReport:
     """Transform `rows`, on the prefetch thread. A row with an environment error has no outcome."""
-    if request.is_sample and classifier:
-        classifier.check_sample([row for row in rows if not row.decode_error])
     results = _classify_rows(rows, classifier)
     if request.is_sample and classifier:
         if not request.row_ids and all(v.failure not in (None, FILTERED) for v in results.values()):

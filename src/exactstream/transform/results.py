@@ -1,102 +1,41 @@
-"""Pickles a transform's results in a child process, so that the trainer gets its own types back."""
+"""Serializes each result of a transform before its next call, which may reuse any buffer."""
 
 import io
+import operator
 import pickle
 import sys
-from collections.abc import Iterable
 from contextlib import suppress
-from contextvars import ContextVar
 from dataclasses import dataclass
-from types import ModuleType, SimpleNamespace
+from functools import lru_cache, reduce
 from typing import Any
 
-from exactstream.errors import describe_error
-from exactstream.formats.animations import reduce_animation
-from exactstream.formats.images import is_animation
-from exactstream.transform.caller import TransformCaller
-from exactstream.transform.native_attributes import restore_native_attributes
-from exactstream.transform.omitted_state import has_omitted_attributes, reduce_array
+import numpy as np
 
-Definitions = dict[str, Any]
-"""The classes and functions that were pickled with a transform, by a unique name."""
+from exactstream.errors import TransformError, describe_error
+from exactstream.formats.animations import keep_file_data, reduce_animation
+from exactstream.formats.images import is_animation, is_image_file, is_open_image, open_image
+from exactstream.memory_errors import find_memory_phrase
 
-_loaded_definitions: Definitions = {}  # A child process loads only one transform.
-_loaded_names: dict[int, str] = {}
-thread_definitions: ContextVar[Definitions] = ContextVar("definitions", default=_loaded_definitions)
-"""Set by a trainer's thread before it unpickles results."""
-
-
-def name_definitions(values: Iterable[Any]) -> Definitions:
-    definitions: Definitions = {}
-    for value in values:
-        name = f"{value.__module__}:{value.__qualname__}"
-        while definitions.setdefault(name, value) is not value:
-            name += "+"
-    return definitions
+IMMUTABLE_TYPES = frozenset({type(None), bool, int, float, str, bytes})
+_HEAP_TYPE_FLAG = 1 << 9
+_ARRAY_PICKLE_METHODS = ("__reduce__", "__reduce_ex__", "__setstate__")
+_REMEDY = (
+    "Return data that pickle supports, such as arrays, tensors, lists and instances of a "
+    "module-level class, and create generators, functions and open files in the training loop"
+)
 
 
-def fill_module(module: ModuleType, members: dict[str, Any]) -> ModuleType:
-    vars(module).update(members)
-    return module
-
-
-def register_modules(modules: dict[str, ModuleType]) -> None:
-    sys.modules.update(modules)
-
-
-def load_transform(data: bytes) -> TransformCaller:
-    """Unpickle the result of `pickle_transform` in a child process."""
-    unpickler = pickle.Unpickler(io.BytesIO(data))
-    unpickler.load()  # The plain callables, to which the caller refers.
-    caller: TransformCaller = unpickler.load()
-    for value, attributes in unpickler.load():
-        restore_native_attributes(value, attributes)
-    _loaded_definitions.update(unpickler.load())
-    _loaded_names.update((id(value), name) for name, value in _loaded_definitions.items())
-    return caller
-
-
-def _get_definition(name: str) -> Any:
-    return thread_definitions.get()[name]
-
-
-class _ResultPickler(pickle.Pickler):
-    names: dict[int, str]  # Those of the definitions, by object ID.
-
-    def reducer_override(self, value: Any) -> Any:
-        if name := self.names.get(id(value)):
-            return _get_definition, (name,)
-        if is_animation(value):
-            return reduce_animation(value)
-        if has_omitted_attributes(value):
-            return reduce_array(value)
-        torch: Any = sys.modules.get("torch")
-        if type(value) is getattr(torch, "Tensor", None) and not vars(value):
-            # A tensor pickles its whole storage, and is several times slower to load than an array.
-            with suppress(TypeError, RuntimeError):  # NumPy lacks its dtype, layout or device.
-                return torch.from_numpy, (value.numpy(),)
-        return NotImplemented
-
-
-def pickle_results(results: object, names: dict[int, str] = _loaded_names) -> list[Any]:
-    """Return the pickle in parts. Large buffers are parts of their own, and are not copied."""
-    parts: list[Any] = []
-    pickler = _ResultPickler(SimpleNamespace(write=parts.append), protocol=5)
-    pickler.names = names
-    pickler.dump(results)
-    return [part.raw() if type(part) is pickle.PickleBuffer else part for part in parts]
-
-
-@dataclass(frozen=True, slots=True)
-class MissingResult:
-    """Replaces a result that cannot be transferred. The trainer computes it again."""
-
-    problem: str
+class ResultError(TransformError):
+    """A result cannot be copied. That is the fault of the transform, and not of its row."""
 
 
 @dataclass(frozen=True, slots=True)
 class PickledResult:
-    """A separately pickled result, which the pipeline process passes on without loading it."""
+    """A result on its way to the trainer. The pipeline process may lack its classes.
+
+    Attributes:
+        digest: That of the value, if the row belongs to a probe.
+    """
 
     data: bytes
     digest: int = 0
@@ -104,21 +43,174 @@ class PickledResult:
     def __sizeof__(self) -> int:
         return len(self.data)
 
-    def load_value(self) -> Any:
-        """Return the result, or a `MissingResult`."""
-        try:
-            return pickle.loads(self.data)
-        except Exception as error:
-            return describe_missing_result("unpickled", error)
+    def __reduce__(self) -> tuple[Any, ...]:
+        return PickledResult, (self.data, self.digest)
 
 
-def pickle_result(value: object, names: dict[int, str] = _loaded_names) -> bytes:
-    """Return the pickle of `value`, or else that of a `MissingResult`."""
+def pickle_result(value: object, *, checks_images: bool = True) -> bytes:
+    """Return the pickle of `value`, with the pixels of its images.
+
+    Raises:
+        ResultError: `value` cannot be pickled.
+        Exception: Memory is exhausted, or, with `checks_images`, an image has invalid pixels.
+    """
+    image_errors: list[Exception] = []
+
+    def create_pickle(root: object) -> bytes:
+        pickler = _ResultPickler(stream := io.BytesIO(), protocol=5)
+        pickler.image_errors = image_errors if checks_images else None
+        pickler.dump(root)
+        return stream.getvalue()
+
     try:
-        return b"".join(pickle_results(value, names))
+        try:
+            return create_pickle(value)
+        except RecursionError:  # A parser can return a deeper tree than pickle can traverse.
+            return create_pickle(_InnermostFirst(value))
     except Exception as error:
-        return pickle.dumps(describe_missing_result("pickled", error))
+        if image_errors or isinstance(error, MemoryError) or find_memory_phrase(str(error)):
+            raise
+        message = f"a result of the transform cannot be pickled ({describe_error(error)})"
+        raise ResultError(f"{message}. {_REMEDY}") from None
 
 
-def describe_missing_result(operation: str, error: Exception) -> MissingResult:
-    return MissingResult(f"a result cannot be {operation} ({describe_error(error)})")
+def unpickle_result(data: bytes | memoryview) -> Any:
+    """Load the result of `pickle_result`, or raise `ResultError`."""
+    try:
+        return pickle.loads(data)
+    except MemoryError:
+        raise
+    except Exception as error:
+        message = f"the trainer cannot unpickle a result of the transform ({describe_error(error)})"
+        raise ResultError(f"{message}. {_REMEDY}") from None
+
+
+def load_result(value: Any) -> Any:
+    """Return `value`, or the result that it stands for."""
+    return unpickle_result(value.data) if type(value) is PickledResult else value
+
+
+class _InnermostFirst:
+    """Unpickles as `value`. Each container follows its parts, which pickle has then memoized."""
+
+    def __init__(self, value: object) -> None:
+        self._value = value
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        values = [self._value]
+        seen_ids = {id(self._value)}
+        for value in values:
+            parts = value.values() if isinstance(value, dict) else value
+            for part in parts if isinstance(value, dict | list | tuple) else ():  # type: ignore[attr-defined]
+                if isinstance(part, dict | list | tuple) and id(part) not in seen_ids:
+                    seen_ids.add(id(part))
+                    values.append(part)
+        return operator.getitem, (values[::-1], -1)
+
+
+class _ResultPickler(pickle.Pickler):
+    image_errors: list[Exception] | None  # With None, an invalid image stays undecoded.
+
+    def reducer_override(self, value: Any) -> Any:
+        value_type = type(value)
+        if value_type is np.ndarray:
+            return NotImplemented
+        if issubclass(value_type, type):
+            if _has_global_name(value):
+                return NotImplemented
+            return _find_class, (value.__module__, value.__qualname__, id(value))
+        if issubclass(value_type, np.ndarray):
+            return _reduce_array_subclass(value)
+        if is_image_file(value):
+            return self._reduce_image(value)
+        if issubclass(value_type, getattr(sys.modules.get("torch"), "Tensor", ())):
+            return _reduce_tensor(value)
+        return NotImplemented
+
+    def _reduce_image(self, image: Any) -> Any:
+        keep_file_data(image)
+        if is_open_image(image):
+            file = image.fp
+            try:
+                image.load()  # Invalid pixels fail the row here, and not the training loop.
+            except Exception as error:
+                if self.image_errors is None:
+                    file.seek(0)
+                    return open_image, (file.read(),)
+                self.image_errors.append(error)
+                raise
+        elif not _has_pixels(image):
+            names = ("_size", "_mode", "format", "info")
+            header = {name: value for name, value in vars(image).items() if name in names}
+            return _create_closed_image, (type(image), header)
+        return reduce_animation(image) if is_animation(image) else NotImplemented
+
+
+def _has_pixels(image: Any) -> bool:
+    """Return False if `close` or `verify` has released the file of an image without its pixels."""
+    try:
+        return image.im is not None
+    except (AssertionError, ValueError):
+        return False
+
+
+def _create_closed_image(image_type: Any, header: dict[str, Any]) -> Any:
+    image = image_type.__new__(image_type)
+    sys.modules["PIL.Image"].Image.__init__(image)
+    vars(image).update(header, fp=None, tile=[])
+    image.close()
+    return image
+
+
+def _reduce_tensor(value: Any) -> Any:
+    """A tensor pickles its whole storage, and is several times slower to load than an array."""
+    torch: Any = sys.modules["torch"]
+    if type(value) is torch.Tensor and not vars(value):
+        with suppress(TypeError, RuntimeError):  # NumPy lacks its dtype, layout or device.
+            return torch.from_numpy, (value.numpy(),)
+        with suppress(RuntimeError):  # It has no single storage.
+            if value.untyped_storage().nbytes() > value.nbytes:
+                return value.clone().__reduce_ex__(5)
+    return NotImplemented
+
+
+def _reduce_array_subclass(value: Any) -> Any:
+    """Add the attributes that NumPy's pickle omits. Those of a `memmap` describe its mapping."""
+    value_type = type(value)
+    if (
+        isinstance(value, np.memmap)
+        or not getattr(value, "__dict__", None)
+        or any(getattr(value_type, n) is not getattr(np.ndarray, n) for n in _ARRAY_PICKLE_METHODS)
+    ):
+        return NotImplemented
+    create_array, arguments, state = value.__reduce__()
+    return create_array, arguments, (state, vars(value)), None, None, _set_array_state
+
+
+def _set_array_state(array: Any, state: tuple[Any, dict[str, Any]]) -> None:
+    array.__setstate__(state[0])
+    vars(array).update(state[1])
+
+
+def _has_global_name(value: type) -> bool:
+    if not value.__flags__ & _HEAP_TYPE_FLAG:
+        return True
+    try:
+        module = sys.modules[value.__module__]
+        return reduce(getattr, value.__qualname__.split("."), module) is value  # type: ignore[comparison-overlap]
+    except (KeyError, AttributeError):
+        return False
+
+
+@lru_cache(maxsize=256)
+def _find_class(module_name: str, name: str, class_id: int) -> type:
+    """Return a local class. In a fork, one that existed before has the ID that it has here."""
+    classes, seen_ids = [object], set()
+    for base in classes:
+        for subclass in type.__subclasses__(base):
+            if id(subclass) not in seen_ids:
+                seen_ids.add(id(subclass))
+                classes.append(subclass)
+                if id(subclass) == class_id and subclass.__qualname__ == name:
+                    return subclass
+    raise pickle.UnpicklingError(f"the class {module_name}.{name} exists only in a child process")
