@@ -85,8 +85,8 @@ def iterate_steps(case: Case, indexes: dict[str, Index]):
     settings = PipelineSettings(job, 0, case.world_size, indexes, None, options, bool(packing))
     scheduler = Scheduler(settings, state, events.append)
     pool = create_tokenizing_pool() if packing else None
-    recorder = BadRowRecorder(job, print, False)
-    processor = RowProcessor(scheduler, pool, job, state, indexes, recorder)
+    recorder = BadRowRecorder(job, print)
+    processor = RowProcessor(scheduler, pool, settings, state, recorder, print)
     for step in range(_STEP_COUNT):
         is_busy, now = True, step * _STEP_SECONDS
         while is_busy:

@@ -46,6 +46,10 @@ class TransformError(ExactStreamError):
     """A transform hung, crashed, kept failing on its host, or differs between workers or runs."""
 
 
+class BadRowError(ExactStreamError, ValueError):
+    """A transform or a filter raises this to have its row skipped, counted and listed."""
+
+
 class TooManyBadRowsError(ExactStreamError):
     """The bad rows of an epoch exceed `max_bad_row_fraction`, or every row fails."""
 

@@ -1,8 +1,9 @@
-"""Imports a function that a command-line option names."""
+"""Imports a function or class that a command-line option names."""
 
+import builtins
 import pkgutil
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, cast
 
 from exactstream.errors import ConfigurationError, describe_error
@@ -10,10 +11,8 @@ from exactstream.errors import ConfigurationError, describe_error
 
 def import_transform(name: str) -> Callable[..., Any]:
     """Import `module:function`. The working directory is searched after `sys.path`."""
-    if "" not in sys.path:
-        sys.path.append("")
     try:
-        transform = pkgutil.resolve_name(name)
+        transform = _resolve_name(name)
     except Exception as error:  # The module's own code can raise anything.
         raise ConfigurationError(
             f"cannot import transform {name!r} (expected module:function): {describe_error(error)}"
@@ -21,6 +20,29 @@ def import_transform(name: str) -> Callable[..., Any]:
     if not callable(transform):
         raise ConfigurationError(f"transform {name!r} is not callable (expected module:function)")
     return cast(Callable[..., Any], transform)
+
+
+def import_error_types(names: Iterable[str]) -> list[Any]:
+    """Resolve `module:Class` and built-in classes. A qualified name with dots stays a string."""
+    error_types: list[Any] = []
+    for name in names:
+        if ":" not in name:
+            error_types.append(getattr(builtins, name, name))
+            continue
+        try:
+            error_types.append(_resolve_name(name))
+        except Exception as error:
+            raise ConfigurationError(
+                f"cannot import --bad-row-error {name!r} (expected module:Class): "
+                f"{describe_error(error)}"
+            ) from error
+    return error_types
+
+
+def _resolve_name(name: str) -> Any:
+    if "" not in sys.path:
+        sys.path.append("")
+    return pkgutil.resolve_name(name)
 
 
 def import_optional_transform(name: str | None) -> Callable[..., Any] | None:

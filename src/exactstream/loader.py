@@ -26,6 +26,7 @@ from exactstream.runtime.resources import LoaderResources
 from exactstream.runtime.run import Run
 from exactstream.runtime.state_dict import StateDictTracker, create_state_dict
 from exactstream.storage import Location
+from exactstream.transform.failures import describe_error_types
 from exactstream.validation import check_integer, check_number, check_optional_count
 
 _DEFAULT_OPTIONS = LoaderOptions()
@@ -53,7 +54,7 @@ class Loader:
             An `ElasticBatchSize`, also in a mapping, follows `world_size`.
         seed: Selects the shuffle. Fixed by the first run.
         shuffle: If False, each split follows the files. `split_count=1` then gives file order.
-        transform: Maps a row's dict to any value. An exception makes the row bad. By default, it
+        transform: Maps a row's dict to any value. A data error makes the row bad. By default, it
             runs in a child process, so this process does not see its side effects.
         transform_version: Stored in checkpoints. A resume with another value is refused.
         accepted_transform_versions: The other versions from which this loader resumes. The rest
@@ -69,6 +70,8 @@ class Loader:
         prefetch_rows: How many undelivered rows this worker keeps in memory. By default, those of
             two minutes from a remote store, and those of a few seconds from a local one.
         max_bad_row_fraction: The share of an epoch's rows that may be bad.
+        bad_row_errors: The exception classes, or their qualified names, that make a row bad
+            besides `BadRowError` and the built-in list of data errors. Any other stops the job.
         read_only: Start from the latest checkpoint without disturbing a live run.
         supersede: End a live run on `checkpoint_location` at once. By default this loader waits
             for it to end, and raises `CoordinationError` after `live_run_seconds`.
@@ -81,7 +84,8 @@ class Loader:
         CoordinationError: A worker did not join in time, has other arguments, failed or stopped.
         DataError: The index or a data file is damaged or has changed.
         StorageError: A store failed after all retries.
-        TransformError: The transform hung, crashed, or differs between workers or runs.
+        TransformError: The transform hung, crashed, raised an undeclared exception, or differs
+            between workers or runs.
         TooManyBadRowsError: The bad rows exceed `max_bad_row_fraction`.
         CheckpointError: The latest checkpoint is damaged, or three saves in a row failed.
         RunSupersededError: A newer run or a rollback took over `checkpoint_location`.
@@ -114,6 +118,7 @@ class Loader:
         drop_last: bool = False,
         prefetch_rows: int | None = None,
         max_bad_row_fraction: float = 0.25,
+        bad_row_errors: Sequence[type[BaseException] | str] = (),
         read_only: bool = False,
         supersede: bool = False,
         columns: Sequence[str] | None = None,
@@ -145,6 +150,7 @@ class Loader:
                 max_bad_row_fraction=check_number(
                     "max_bad_row_fraction", max_bad_row_fraction, 0, 1
                 ),
+                bad_row_errors=describe_error_types(bad_row_errors),
                 packing=configuration.describe_packing(packing),
                 transform_version=None if transform_version is None else str(transform_version),
                 accepted_transform_versions=configuration.describe_versions(

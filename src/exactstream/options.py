@@ -46,7 +46,7 @@ class Source:
         subset: A range within 0 to 1 that selects that share of each file's rows.
             Disjoint ranges share no row. It is fixed by the source's first run.
         filter: Takes a row's dict before the transform. A row for which it returns a false value
-            is counted, but is neither delivered nor bad. An exception makes the row bad.
+            is counted, but is neither delivered nor bad. A data error makes the row bad.
         transform: Replaces the loader's `transform` for this source.
         excluded_paths: Files that are never opened, relative to the data location.
         excluded_row_ids: Rows that are never delivered, or the `output_location` of
@@ -197,7 +197,7 @@ class TransformOptions:
             The rows of a call that raises are transformed again one at a time.
         with_context: Whether the transform also receives a `RowContext` (or a list of them).
         timeout_seconds: The limit for one call.
-        retry_count: Further attempts for a row after an environment error such as `OSError`.
+        retry_count: Further attempts for a row after an exception that does not make it bad.
 
     Raises:
         ConfigurationError: A value is out of range, or both `thread_count` and `process_count`

@@ -16,8 +16,8 @@ from pathlib import Path
 import psutil
 import pytest
 
-from exactstream import Loader, LoaderOptions, TransformFactory, TransformOptions, list_checkpoints
-from exactstream.errors import ExactStreamError, TransformError
+from exactstream import Loader, LoaderOptions, TransformFactory, TransformOptions
+from exactstream.errors import TransformError
 from tests.support.loader_jobs import create_corpus, wait_until
 from tests.support.progress import save_progress
 from tests.support.worker_processes import is_running
@@ -60,16 +60,9 @@ def test_every_queued_step_can_be_saved_during_a_blocked_call(arguments, tmp_pat
             (tmp_path / "released").touch()
 
 
-@pytest.mark.parametrize(
-    ("bad_ids", "step_count", "must_wait"),
-    [
-        ([61], 61, False),
-        ([61], 62, True),
-        ([0, 61], 60, False),
-    ],
-)
-def test_a_checkpoint_waits_only_for_the_confirmation_of_its_bad_rows(
-    arguments, tmp_path, bad_ids, step_count, must_wait
+@pytest.mark.parametrize("bad_ids", [[61], [0, 59, 61]], ids=str)
+def test_an_unconfirmed_failure_delays_its_step_but_no_earlier_checkpoint(
+    arguments, tmp_path, bad_ids
 ):
     def create_transform(rank):  # Row 61 belongs to rank 0, and rank 1 confirms it.
         def transform_row(row):
@@ -79,61 +72,34 @@ def test_a_checkpoint_waits_only_for_the_confirmation_of_its_bad_rows(
 
         return transform_row
 
-    rank_1_has_steps = threading.Event()
+    rank_1_has_steps, row_ids = threading.Event(), []
+
+    def run_rank(rank):
+        factory = TransformFactory(create_transform, rank)
+        with Loader(**arguments, transform=factory, rank=rank, world_size=2) as loader:
+            batch = list(islice(batches := iter(loader), 20))[-1]
+            if rank:
+                rank_1_has_steps.set()
+            assert rank_1_has_steps.wait(120)
+            with ThreadPoolExecutor(1) as consumer:
+                later_ids = (b.row_ids[0] for b in islice(batches, 50 * (not rank)))
+                future = consumer.submit(row_ids.extend, later_ids)
+                try:
+                    wait_until((tmp_path / "blocked").exists)
+                    assert loader.save_checkpoint(after_batch=batch).result(30).step == 20
+                    assert max(row_ids, default=0) < 61
+                finally:
+                    barrier.wait()
+                future.result()
+            end_barrier.wait()
+
     barrier = threading.Barrier(2, (tmp_path / "released").touch, 120)
-
-    def run_rank(rank):
-        factory = TransformFactory(create_transform, rank)
-        with Loader(**arguments, transform=factory, rank=rank, world_size=2) as loader:
-            assert rank or rank_1_has_steps.wait(120)
-            list(islice(loader, step_count))
-            rank_1_has_steps.set()
-            wait_until((tmp_path / "blocked").exists)
-            future = save_progress(loader)
-            with suppress(TimeoutError):
-                future.result(2 if must_wait else 30)
-            has_waited = not future.done()
-            barrier.wait()
-            return has_waited, future.result().step
-
+    end_barrier = threading.Barrier(2, timeout=120)
     arguments |= {"index_location": create_corpus(tmp_path, 2000), "global_batch_size": 2}
     arguments |= {"split_count": 2, "shuffle": False, "prefetch_rows": 30}
     with ThreadPoolExecutor(2) as executor:
-        assert list(executor.map(run_rank, range(2))) == [(must_wait, step_count)] * 2
-
-
-def test_a_checkpoint_waits_for_a_later_confirmation_of_the_same_rank(arguments, tmp_path):
-    """Rank 0 fails on four rows. The last two are good, and rank 1 confirms all but the third."""
-
-    def create_transform(rank):
-        def transform_row(row):
-            if rank and row["id"] == 61:
-                block_call(tmp_path)
-            return 1 / (row["id"] not in ((57, 58) if rank else (57, 58, 59, 61)))
-
-        return transform_row
-
-    rank_1_has_steps = threading.Event()
-
-    def run_rank(rank):
-        factory = TransformFactory(create_transform, rank)
-        with Loader(**arguments, transform=factory, rank=rank, world_size=2) as loader:
-            assert rank or rank_1_has_steps.wait(120)
-            list(islice(loader, 58))
-            rank_1_has_steps.set()
-            wait_until((tmp_path / "blocked").exists)
-            future = save_progress(loader)
-            with suppress(TimeoutError):
-                future.result(2)
-            (tmp_path / "released").touch()
-            future.result()
-
-    arguments |= {"index_location": create_corpus(tmp_path, 2000), "global_batch_size": 2}
-    arguments |= {"split_count": 2, "shuffle": False, "prefetch_rows": 30}
-    with ThreadPoolExecutor(2) as executor:
-        futures = [executor.submit(run_rank, rank) for rank in range(2)]
-    assert all(isinstance(future.exception(), ExactStreamError) for future in futures)
-    assert not list_checkpoints(arguments["checkpoint_location"])
+        list(executor.map(run_rank, range(2)))
+    assert row_ids == [row_id for row_id in range(100) if row_id not in bad_ids][20:70]
 
 
 BLOCKED_TRAINER = """

@@ -1,30 +1,25 @@
-"""An exception makes a row bad if the row causes it, whatever its class."""
+"""The errors of real libraries: a fault never makes a row bad, and a data error can."""
 
 import asyncio
-import datetime
-import http.client
-import http.cookies
 import io
-import json
 import logging
 import resource
 import subprocess
 import sys
 import threading
-import zoneinfo
 from functools import partial
-from pathlib import Path
-from types import SimpleNamespace
+from unittest.mock import patch
 from urllib.error import HTTPError
 from xml.etree.ElementTree import ParseError
 
 import psutil
 import pytest
 import zstandard
+from PIL import Image, ImageFile
 
 from exactstream import LoaderOptions, TransformFactory, TransformOptions
 from exactstream.errors import TransformError
-from exactstream.transform.failures import FailureKind, classify_error, reclassify_quotation
+from exactstream.transform.failures import FailureKind, classify_error
 from tests.loader.test_request_errors import (
     StoreHandler,
     mark_client,
@@ -57,21 +52,23 @@ def check_row_is_bad(job, function, error_type):
 
 
 def check_row_is_kept(job, function):
-    with pytest.raises(TransformError, match=r"row ID 213\).*environment error"):
+    with pytest.raises(TransformError, match=r"row ID 213\).*(environment error|not a declared)"):
         job.run_workers([create_worker(function)])
     job.run_workers([create_worker(int)])
     assert sorted(job.list_committed_row_ids()) == GOOD_IDS
 
 
-def classify_call(function):
+def classify_call(function, accepted_names=()):
     try:
         function()
     except BaseException as error:
-        return classify_error(error).kind
+        return classify_error(error).apply_declarations(accepted_names).kind
 
 
 @require_packages("tokenizers")
-def test_a_panic_of_a_rust_extension_makes_the_row_bad(job):
+def test_a_panic_of_a_rust_extension_can_be_declared_by_name(job):
+    job.arguments["bad_row_errors"] = ["pyo3_runtime.PanicException"]
+
     def truncate_with_invalid_stride():
         from tokenizers import Tokenizer, models
 
@@ -114,48 +111,31 @@ def test_an_address_space_limit_makes_no_row_bad(job):
     "error",
     [
         ParseError("out of memory: line 1, column 0"),
-        OSError("out of memory when reading image file"),
-        json.JSONDecodeError("Not enough memory to allocate buffer for parsing", "", 0),
+        type("JSONDecodeError", (ValueError,), {"__module__": "orjson"})(
+            "Not enough memory to allocate buffer for parsing"
+        ),
         Exception("Cannot allocate memory (os error 12)"),
+        RuntimeError("failed to allocate 9 bytes"),
     ],
     ids=repr,
 )
-def test_a_failed_allocation_spares_a_row_that_mentions_memory(error):
-    row = {"text": "I ran out of memory. There is not enough memory."}
-    assert reclassify_quotation(classify_error(error), row).kind is FailureKind.ENVIRONMENT
+def test_a_failed_allocation_makes_no_row_bad(error):
+    assert classify_error(error).kind is not FailureKind.BAD_ROW
 
 
-def test_a_quoted_or_suppressed_memory_message_makes_the_row_bad():
-    def skip_row():
-        raise ValueError("not enough memory") from None
+def test_a_failed_allocation_of_pillow_makes_no_row_bad():
+    class FailingDecoder(ImageFile.PyDecoder):
+        def decode(self, buffer):
+            return -1, -9  # IMAGING_CODEC_MEMORY
 
-    assert classify_call(skip_row) is FailureKind.BAD_ROW
-    failure = classify_error(KeyError("Out of memory"))
-    assert reclassify_quotation(failure, {"label": "Out of memory"}).kind is FailureKind.BAD_ROW
-
-
-class CancelledOrderError(ValueError):
-    pass
+    Image.new("L", (4, 4)).save(stream := io.BytesIO(), "PNG")
+    with patch.dict(Image.DECODERS, {"zip": FailingDecoder}):
+        assert classify_call(Image.open(stream).load) is FailureKind.ENVIRONMENT
 
 
 def test_an_error_that_quotes_decoded_text_makes_the_row_bad(job):
     frame = zstandard.compress(b"The server ran out of memory")
     check_row_is_bad(job, lambda: float(zstandard.decompress(frame)), "ValueError")
-
-
-@pytest.mark.parametrize(
-    ("error", "kind"),
-    [
-        (CancelledOrderError("failed to allocate a seat"), FailureKind.BAD_ROW),
-        (AssertionError("too short: start new thread"), FailureKind.BAD_ROW),
-        (RuntimeError("unknown label: Out of memory"), FailureKind.BAD_ROW),
-        (RuntimeError("failed to allocate 9 bytes"), FailureKind.ENVIRONMENT),
-        (ValueError("ffmpeg: Cannot allocate memory"), FailureKind.ENVIRONMENT),
-    ],
-    ids=repr,
-)
-def test_the_class_and_the_row_identify_a_quotation(error, kind):
-    assert reclassify_quotation(classify_error(error), {"label": "Out of memory"}).kind is kind
 
 
 def request_object(environment, operation, bucket_name):
@@ -180,56 +160,17 @@ def test_an_answer_of_a_gateway_makes_no_row_bad(job, server, operation, status)
     check_row_is_kept(job, partial(request_object, environment, operation, "images"))
 
 
-@pytest.mark.parametrize("operation", ["get_object", "head_object"])
-def test_a_store_reports_a_missing_object_and_a_missing_bucket(bucket, operation):
-    request = partial(request_object, bucket.environment, operation)
-    assert classify_call(partial(request, bucket.name)) is FailureKind.BAD_ROW
-    assert classify_call(partial(request, "missing")) is FailureKind.ENVIRONMENT
-
-
-@pytest.mark.parametrize(
-    ("module_name", "headers", "kind"),
-    [
-        ("google.api_core.exceptions", {"X-GUploader-UploadID": "1"}, FailureKind.BAD_ROW),
-        ("google.api_core.exceptions", {"Server": "gateway"}, FailureKind.ENVIRONMENT),
-        ("azure.core.exceptions", {"x-ms-error-code": "BlobNotFound"}, FailureKind.BAD_ROW),
-        ("azure.core.exceptions", {"Server": "gateway"}, FailureKind.ENVIRONMENT),
-        ("httpx", {"x-amz-request-id": "1"}, FailureKind.BAD_ROW),
-        ("httpx", {"Server": "gateway"}, FailureKind.ENVIRONMENT),
-    ],
-)
-def test_the_headers_identify_the_answer_of_other_stores(module_name, headers, kind):
-    response = SimpleNamespace(status_code=404, headers=headers)
-    error_type = type("NotFound", (Exception,), {"__module__": module_name, "response": response})
-    assert classify_error(error_type()).kind is kind
-
-
-def test_a_garbage_timestamp_makes_the_row_bad(job):
-    check_row_is_bad(job, partial(datetime.datetime.fromtimestamp, 2e18, datetime.UTC), "OSError")
-
-
-def parse_stored_response():
-    http.client.HTTPResponse(SimpleNamespace(makefile=lambda _: io.BytesIO(b"garbage\n"))).begin()
-
-
-@pytest.mark.parametrize(
-    "function",
-    [
-        lambda: zoneinfo.ZoneInfo("Unknown/Zone"),
-        lambda: zoneinfo.ZoneInfo("Europe"),
-        lambda: http.client.parse_headers(io.BytesIO(b"a" * 70_000)),
-        lambda: http.cookies.SimpleCookie().load({"a b": "c"}),
-        lambda: Path("a" * 5000).read_bytes(),
-        parse_stored_response,
-    ],
-)
-def test_other_garbage_values_make_the_row_bad(function):
-    assert classify_call(function) is FailureKind.BAD_ROW
+def test_a_missing_object_can_be_declared_without_a_missing_bucket(bucket):
+    request = partial(request_object, bucket.environment, "get_object")
+    names = ["botocore.errorfactory.NoSuchKey", "botocore.exceptions.ClientError"]
+    assert classify_call(partial(request, bucket.name)) is FailureKind.UNDECLARED
+    assert classify_call(partial(request, bucket.name), names) is FailureKind.BAD_ROW
+    assert classify_call(partial(request, "missing"), names) is FailureKind.UNDECLARED
 
 
 def test_malformed_headers_of_a_server_make_no_row_bad(server, monkeypatch):  # noqa: F811
     monkeypatch.setattr(StoreHandler, "do_GET", lambda self: self.wfile.write(b"garbage\r\n"))
-    assert classify_call(partial(read_with_urllib, server.endpoint)) is FailureKind.ENVIRONMENT
+    assert classify_call(partial(read_with_urllib, server.endpoint)) is not FailureKind.BAD_ROW
 
 
 WITHOUT_TIME_ZONES = """
@@ -267,7 +208,7 @@ def test_a_log_record_can_hold_any_value(job, caplog):
 
 def test_a_gateway_makes_no_row_of_a_plain_http_client_bad(server):  # noqa: F811
     server.status, server.error_code = 404, ""
-    assert classify_call(partial(read_with_httpx, server.endpoint)) is FailureKind.ENVIRONMENT
+    assert classify_call(partial(read_with_httpx, server.endpoint)) is not FailureKind.BAD_ROW
 
 
 @pytest.mark.parametrize(
@@ -280,10 +221,8 @@ def test_a_transform_decides_whether_a_plain_404_makes_the_row_bad(job, server, 
         except Exception:
             raise ValueError("the image is missing") from None
 
-    server.status = 410
-    assert classify_call(partial(read_image, server.endpoint)) is FailureKind.BAD_ROW
     server.status = 404
-    with pytest.raises(TransformError, match=r"(?s)row ID 213.*from None.*404"):
+    with pytest.raises(TransformError, match=r"(?s)row ID 213.*BadRowError.*404"):
         job.run_workers([create_worker(partial(read_image, server.endpoint))])
     job.run_workers([create_worker(skip_missing_image)])
     assert job.list_failures() == [(213, "ValueError")]

@@ -125,13 +125,13 @@ def mark_client(read_image):
 @pytest.mark.parametrize(
     "read_image", [mark_client(f) for n, f in globals().items() if "read_with_" in n]
 )
-def test_a_failed_request_is_an_environment_error(server, read_image, status):
+def test_a_failed_request_makes_no_row_bad(server, read_image, status):
     server.status = status
     with pytest.raises(
         Exception, match=rf"(?i){status}|Fault|AWS Error|complete|body"
     ) as error_info:
         read_image(server.endpoint)
-    assert classify_error(error_info.value).kind is FailureKind.ENVIRONMENT
+    assert classify_error(error_info.value).kind is not FailureKind.BAD_ROW
 
 
 def create_worker(endpoint, key="image"):
@@ -147,7 +147,7 @@ def create_worker(endpoint, key="image"):
 )
 def test_an_outage_raises_and_a_resume_delivers_the_row(arguments, server, status, error_code):
     job, server.status, server.error_code = TransformJob(arguments), status, error_code
-    with pytest.raises(TransformError, match=rf"(?s)row ID 213.*failed request.*{error_code}"):
+    with pytest.raises(TransformError, match=rf"(?s)row ID 213.*BadRowError.*{error_code}"):
         job.run_workers([create_worker(server.endpoint)])
     server.status = 206
     job.run_workers([create_worker(server.endpoint)])
@@ -155,7 +155,10 @@ def test_an_outage_raises_and_a_resume_delivers_the_row(arguments, server, statu
 
 
 @pytest.mark.parametrize(("key", "error_type"), [("a", "NoSuchKey"), (7, "ParamValidationError")])
-def test_a_row_with_a_deleted_or_invalid_key_is_bad(arguments, server, key, error_type):
+def test_a_row_with_a_deleted_or_invalid_key_can_be_declared_bad(
+    arguments, server, key, error_type
+):
     job, server.status, server.error_code = TransformJob(arguments), 404, "NoSuchKey"
-    job.run_workers([create_worker(server.endpoint, key)])
+    names = ["botocore.errorfactory.NoSuchKey", "botocore.exceptions.ParamValidationError"]
+    job.run_workers([create_worker(server.endpoint, key)], bad_row_errors=names)
     assert job.list_failures() == [(213, error_type)]

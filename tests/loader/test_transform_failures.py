@@ -3,7 +3,7 @@
 import asyncio
 import signal
 import sqlite3
-from contextlib import closing, suppress
+from contextlib import closing
 
 import pyarrow
 import pytest
@@ -17,6 +17,7 @@ from tests.loader.test_error_causes import (
     check_row_is_kept,
     create_worker,
 )
+from tests.support.loader_jobs import create_corpus
 from tests.support.transform_jobs import TransformJob
 
 
@@ -52,7 +53,9 @@ def test_an_unreadable_page_of_a_database_makes_no_row_bad(arguments, tmp_path, 
     check_row_is_kept(TransformJob(arguments), lambda: sqlite3.connect(path).execute(query))
 
 
-def test_an_invalid_query_makes_the_row_bad(arguments):
+def test_an_invalid_query_can_be_declared(arguments):
+    arguments["bad_row_errors"] = [sqlite3.OperationalError]
+
     def run_query():
         return sqlite3.connect(":memory:").execute("select json('{')")
 
@@ -75,7 +78,7 @@ def test_a_row_that_needs_the_main_thread_is_not_bad(arguments, module_name):
         return asyncio.get_event_loop()
 
     job, worker = TransformJob(arguments), create_worker(use_main_thread)
-    with pytest.raises(TransformError, match=r"main thread.*row ID 213.*process_count=2"):
+    with pytest.raises(TransformError, match=r"row ID 213.*main thread.*process_count=2"):
         job.run_workers([worker])
     if module_name == "signal":  # Python 3.14 creates no event loop in the main thread either.
         worker["options"] = LoaderOptions(transform=TransformOptions(process_count=2))
@@ -83,7 +86,6 @@ def test_a_row_that_needs_the_main_thread_is_not_bad(arguments, module_name):
         assert sorted(job.list_committed_row_ids()) == GOOD_IDS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the third failure is not confirmed")
 def test_a_row_that_fails_on_one_worker_only_is_not_listed(arguments):
     def create_worker_with(failing_ids):
         return {
@@ -91,12 +93,11 @@ def test_a_row_that_fails_on_one_worker_only_is_not_listed(arguments):
         }
 
     job = TransformJob(arguments | {"split_count": 2, "shuffle": False, "global_batch_size": 100})
-    with suppress(TransformError):  # Rank 0 has all three rows.
+    with pytest.raises(TransformError, match="row ID 159"):  # Rank 0 has all three rows.
         job.run_workers([create_worker_with({157, 158, 159}), create_worker_with({157, 158})])
     assert 159 not in dict(job.list_failures())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the error equals that of bad data")
 def test_a_fault_of_an_unknown_client_makes_no_row_bad(arguments):
     class ShardError(Exception):
         pass
@@ -106,6 +107,28 @@ def test_a_fault_of_an_unknown_client_makes_no_row_bad(arguments):
             raise ShardError("shard 3 is restarting")
 
     job = TransformJob(arguments)
-    with suppress(TransformError):
+    with pytest.raises(TransformError, match=r"row ID 159.*ShardError.*bad_row_errors"):
         job.run_workers([{"transform": fetch_value}])
     assert 159 not in dict(job.list_failures())
+
+
+def test_a_client_that_lacks_one_of_ten_shards_costs_no_row(arguments, tmp_path):
+    """Its own exception class once made 10,000 of 100,000 rows bad, on every worker alike."""
+
+    def create_client(failed_shard):
+        class ShardError(Exception):
+            pass
+
+        def fetch_value(row):
+            if row["id"] % 10 == failed_shard:
+                raise ShardError(f"shard {failed_shard} is unavailable")
+            return row["id"]
+
+        return fetch_value
+
+    arguments |= {"index_location": create_corpus(tmp_path, 100_000), "global_batch_size": 5000}
+    job = TransformJob(arguments)
+    with pytest.raises(TransformError, match=r"ShardError.*bad_row_errors"):
+        job.run_workers([{"transform": TransformFactory(create_client, failed_shard=3)}] * 2)
+    job.run_workers([{"transform": TransformFactory(create_client, failed_shard=None)}] * 2)
+    assert sorted(job.list_committed_row_ids()) == list(range(100_000))

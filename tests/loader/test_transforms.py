@@ -63,6 +63,7 @@ def test_pools_and_batches_give_the_same_rows_and_bad_rows(arguments, pool, batc
     model = SequentialModel({"default": ModelSource(lambda epoch: lengths)}, split_count=64)
     expected = [row_ids[item.tokens[0][0]] for item in iter(model.take_item, None)]
     transform = (lambda rows: [transform_row(row) for row in rows]) if batch_size else transform_row
+    arguments["bad_row_errors"] = [StopIteration]
     rows, bad_rows = run_epoch(arguments, transform, batch_size=batch_size, **pool)
     assert rows == expected
     assert {row.row_id: (row.path, row.row_index, row.error_type) for row in bad_rows} == {

@@ -2,6 +2,7 @@
 
 import errno
 import gzip
+import io
 import random
 import time
 from collections import defaultdict
@@ -9,6 +10,7 @@ from itertools import count
 from urllib.error import URLError
 
 import pytest
+from PIL import Image
 
 from exactstream import LoaderOptions, PackingOptions, Source, TransformOptions, iterate_bad_rows
 from exactstream.errors import ExactStreamError, TransformError, redact_secrets
@@ -46,7 +48,7 @@ def create_faulty_transform(is_faulty):
         call_numbers[0] += 1
         row_id = row.pop("id")
         if is_faulty(call_numbers[0]):
-            raise RuntimeError("CUDA error: unspecified launch failure")
+            raise KeyError("CUDA error: unspecified launch failure")  # A type of bad rows.
         if row_id % 100 == 33:
             raise ValueError("rejected")
         return [row_id]
@@ -125,7 +127,7 @@ def test_a_second_worker_finds_a_cause_that_no_sample_row_shows(job, tmp_path, t
         "web": Source(job.arguments["index_location"]),
     }
     workers = [create_worker({"TOKENIZER_PATH": "set"}), create_worker({})]
-    with pytest.raises(TransformError, match=r"fails on rank 1 .* on rank 0.*'code'.*TOKENIZER"):
+    with pytest.raises(TransformError, match=r"failing on rank 1 .* on rank 0.*'code'.*TOKENIZER"):
         job.run_workers(workers, index_location=sources)
     assert job.list_failures() == []
 
@@ -140,7 +142,7 @@ def test_a_bad_row_is_not_listed_with_a_host_fault_as_its_cause(job, call_number
 
     def transform_row(row):
         if row["id"] % 100 == 33:
-            raise RuntimeError() if next(call_numbers[row["id"]]) == call_number else ValueError()
+            raise KeyError() if next(call_numbers[row["id"]]) == call_number else ValueError()
 
     check_only_rejected_rows_are_bad(job, job.run_workers([{"transform": transform_row}]))
 
@@ -172,7 +174,7 @@ def test_environment_errors_on_many_consecutive_calls_cost_no_row(job, calls):
     [
         lambda text: raise_error(RuntimeError(f"cannot parse {text!r}")),
         lambda text: raise_error(RuntimeError(text)),
-        lambda text: raise_error(OSError("image file is truncated (3 bytes not processed)")),
+        lambda text: Image.open(io.BytesIO(text.encode())),
         lambda text: gzip.decompress(text.encode()),
     ],
     ids=["quotation", "whole_message", "pillow", "gzip"],
@@ -181,6 +183,7 @@ def test_a_repeatable_error_about_the_data_makes_the_row_bad(job, tmp_path, reje
     text = "CUDA out of memory.\nWhat can I do?"
     index_location = create_corpus(tmp_path, 100, create_row=lambda _: {"text": text})
     worker = configure_transform(lambda r: r["id"] == 70 and reject_text(r.pop("text")), **mode)
+    job.arguments["bad_row_errors"] = [RuntimeError]
     assert len(job.run_workers([worker], index_location=index_location)) == 99
     assert [row_id for row_id, _ in job.list_failures()] == [70]
 
@@ -199,7 +202,7 @@ def test_a_repeatable_error_about_the_data_makes_the_row_bad(job, tmp_path, reje
 def test_a_repeatable_environment_error_never_makes_the_row_bad(job, tmp_path, error):
     index_location = create_corpus(tmp_path, 100, create_row=lambda _: {"text": "out of memory"})
     worker = configure_transform(lambda row: row["id"] == 70 and raise_error(error), retry_count=0)
-    with pytest.raises(TransformError, match=r"row ID 70\).*environment error"):
+    with pytest.raises(TransformError, match=r"row ID 70\).*(environment error|not a declared)"):
         job.run_workers([worker], index_location=index_location)
 
 

@@ -114,8 +114,8 @@ MUTATIONS = [
     Mutation(
         "treat_storage_error_in_transform_as_bad_row",
         "transform/failures.py",
-        "if isinstance(error, OSError):",
-        "if False:",
+        "failure = Failure(\n        FailureKind.ENVIRONMENT,",
+        "failure = Failure(\n        FailureKind.BAD_ROW,",
         f"{_LOADER_TESTS}::test_storage_error_in_transform_makes_no_row_bad",
         "rows were lost or repeated",
     ),

@@ -105,7 +105,7 @@ def test_host_fault_in_transform_makes_no_row_bad(arguments, fault_path):
         failure_count = fault_path.stat().st_size
         if (row["id"] == 7 or failure_count) and failure_count < 40:
             fault_path.write_bytes(bytes(failure_count + 1))
-            raise RuntimeError("the device does not respond")
+            raise ValueError("the device does not respond")
         return row
 
     changes = {"transform": run_on_device, "max_bad_row_fraction": 0.99}

@@ -13,7 +13,7 @@ from exactstream.errors import (
     RunSupersededError,
 )
 from exactstream.options import TimeoutOptions
-from tests.simulation.monitor import check_condition
+from tests.simulation.monitor import check_condition, check_equal
 from tests.simulation.processes import WorkerProcess
 
 _REPLAY_REFUSAL = re.compile(r"skip_steps (\d+):(\d+) by replaying them")
@@ -60,6 +60,7 @@ class Launch:
         if not self.has_long_timeouts and random.random() < 0.6:
             self._reuse_run_id(is_read_only)
         self._has_failed = False
+        self.workers_per_host = simulation.host_random.choice([1, 2, 8])
         start_seconds = random.choice([0, 0.1, 2])
         for worker in range(self.settings.worker_count):
             self.start_worker(worker).pause(random.uniform(0, start_seconds))
@@ -87,6 +88,16 @@ class Launch:
         """Check that the faults so far explain an error that a worker received."""
         self.simulation.record_event(process, f"ERROR {error!r}")
         check_condition(self._is_explained(error), f"no fault explains {process.name}'s {error!r}")
+
+    def check_verifier(self, process, origin):
+        """Check that `process` may confirm a failure of `origin`, which is a worker and a host."""
+        worker, host_name = origin.decode().split(" ", 1)
+        check_condition(process.worker != int(worker), "a worker confirms its own failure")
+        self.simulation.statistics["confirmation requests"] += 1
+        members = process.target_host.coordinator.membership.members.values()
+        if process.host_name == host_name:
+            others = [m.worker for m in members if m.host_name != host_name and not m.leave]
+            check_equal(others, [], "the workers on other hosts than a failure's verifier")
 
     def _is_explained(self, error):
         requested_id, text = self.settings.requested_checkpoint_id, str(error)

@@ -1,4 +1,4 @@
-"""Drives the real `Scheduler` with simulated reads and tasks, under random limits.
+"""Drives the real `Scheduler` and `ConfirmationGate` with simulated reads and tasks.
 
 Row IDs equal positions, as in the sequential model, because the layout does not shuffle.
 """
@@ -14,8 +14,9 @@ from msgspec.structs import replace
 from exactstream.formats.row_table import CODEC, ROW_ID, OpenBlocks, RowTable
 from exactstream.index.row_selection import ExcludedRows, RowSelection
 from exactstream.options import PrefetchOptions
-from exactstream.order.events import PhaseChange
+from exactstream.order.events import FailedRow
 from exactstream.order.steps import compute_release_round
+from exactstream.pipeline.confirmation_gate import ConfirmationGate
 from exactstream.pipeline.scheduler import Scheduler, TaskResult
 from exactstream.pipeline.settings import PipelineSettings
 from tests.simulation.monitor import check_condition, check_equal
@@ -24,6 +25,7 @@ from tests.support.memory_job import create_probe_report, create_results
 from tests.support.row_variants import RowVariant
 
 _ROW_BYTES = 100
+_HOST_FAILURE_RATE = 0.01
 
 
 class SimulatedPage:
@@ -84,7 +86,7 @@ class SimulatedSource:
 
 
 class SimulatedPipeline:
-    """Takes the role of `Pipeline` and `RowProcessor`."""
+    """Takes the role of `Pipeline` and `RowProcessor`. It is a `GateListener`."""
 
     def __init__(self, process, state, generation, job):
         run, random = process.launch.settings, process.simulation.random
@@ -114,6 +116,9 @@ class SimulatedPipeline:
         self._omitted_steps = state.omitted_steps
         self._process = process
         self._tasks = deque()
+        self._gate = ConfirmationGate(self, self._send_event)
+        self._needs_confirmation = run.worker_count > 1 and process.simulation.confirms_failures
+        self._withheld_tasks = deque()
         self._max_task_count = random.choice([0, 0, 3])  # Unfinished ones, as with a pool.
         self._step_count = self._item_count = 0
         self._is_scheduled = False
@@ -122,7 +127,8 @@ class SimulatedPipeline:
 
     @property
     def is_waiting_for_peers(self):
-        return not self._is_scheduled and self._scheduler.is_waiting_for_planner
+        is_waiting = self._scheduler.is_waiting_for_planner or self._gate.is_waiting_for_verdict
+        return not self._is_scheduled and is_waiting
 
     def get_required_round(self):
         stop_round = compute_release_round(
@@ -132,6 +138,8 @@ class SimulatedPipeline:
 
     def answer_probe(self, request):
         lengths = self._get_lengths(request.source, request.epoch)
+        if request.failed_rows:
+            self._process.launch.check_verifier(self._process, request.failed_rows[0].stored_data)
         self._send_event(create_probe_report(request, lengths))
 
     def record_step(self, step):
@@ -141,10 +149,26 @@ class SimulatedPipeline:
         self._schedule_advance()
 
     def handle_event(self, event):
-        while self._tasks and isinstance(event, PhaseChange):
-            self._finish_task()
-        self._scheduler.handle_event(event)
+        self._gate.handle_event(event)
         self._schedule_advance()
+
+    def finish_tasks(self, *, should_wait):
+        while self._tasks:
+            self._finish_task()
+
+    def retry_rows(self, task, source, verdict):
+        accepted = {(source, row_id) for row_id in verdict.accepted_row_ids}
+        check_condition(accepted <= task.host_failures, "a verdict accepts a bad row")
+        task.host_failures -= accepted
+        self._process.simulation.statistics["rows that only one host rejected"] += len(accepted)
+
+    def release_task(self, task):
+        check_equal(task.host_failures, set(), "the good rows that a task skips")
+        self._withheld_tasks.popleft()
+        self._scheduler.finish_task(task.task, task.result)
+
+    def apply_event(self, event):
+        self._scheduler.handle_event(event)
 
     def _get_lengths(self, source_name, epoch):
         lengths = self._process.simulation.workload.lengths[source_name][epoch]
@@ -168,11 +192,13 @@ class SimulatedPipeline:
         is_busy = True
         while is_busy:
             scheduler.advance_rounds(self._step_count, self._item_count, now)
-            if task := scheduler.take_task():
+            has_capacity = self._gate.has_capacity
+            if task := has_capacity and scheduler.take_task():
                 self._tasks.append((task, self._list_positions(task)))
             if len(self._tasks) > self._max_task_count:
                 self._finish_task()
-            is_busy = self._start_reads(now) or task or scheduler.can_advance
+            is_busy = self._start_reads(now) or task or (has_capacity and scheduler.can_advance)
+            is_busy = is_busy or self._gate.has_capacity > has_capacity
         if self._tasks:
             self._schedule_advance()
         elif scheduler.read_policy.next_time < self._timer_time:
@@ -201,7 +227,7 @@ class SimulatedPipeline:
 
     def _list_positions(self, task):
         indices = self.sequencer.buffer.get_stop_indices()
-        for earlier_task, _ in self._tasks:
+        for earlier_task in (*self._withheld_tasks, *(task for task, _ in self._tasks)):
             indices[earlier_task.queue_ids] += earlier_task.counts
         queues = self.sequencer.queues
         return queues.list_positions(task.queue_ids, indices[task.queue_ids], task.counts)
@@ -213,6 +239,22 @@ class SimulatedPipeline:
         results = create_results(self.sequencer, self._job.packing, *arguments)
         unread = [offset for offset, codec in enumerate(task.rows[CODEC]) if codec is None]
         check_equal(unread, results.skipped.excluded_offsets.tolist(), "the rows without a block")
-        self._scheduler.finish_task(
-            task, TaskResult(*results[3:5], _ROW_BYTES, 0.0, results.skipped)
-        )
+        result = TaskResult(*results[3:5], _ROW_BYTES, 0.0, results.skipped)
+        evaluated = SimpleNamespace(task=task, result=result, host_failures=set())
+        self._withheld_tasks.append(task)
+        self._gate.add_task(evaluated, self._draw_failures(evaluated) * self._needs_confirmation)
+
+    def _draw_failures(self, evaluated):
+        """Return the bad rows, and some others that fail until their verdict, by source."""
+        task, sequencer, groups = evaluated.task, self.sequencer, {}
+        random = self._process.simulation.host_random
+        for offset, row_id in enumerate(task.row_ids.tolist()):
+            source = task.source_indices.item(offset)
+            name, epoch = sequencer.source_names[source], sequencer.source_epochs.item(source)
+            if offset not in evaluated.result.bad_rows:
+                if not self._needs_confirmation or random.random() > _HOST_FAILURE_RATE:
+                    continue
+                evaluated.host_failures.add((name, row_id))
+            row = FailedRow(row_id, f"{self._process.worker} {self._process.host_name}".encode())
+            groups.setdefault((name, epoch), {})[row_id] = row
+        return [(*key, list(rows.values())) for key, rows in groups.items()]

@@ -115,11 +115,12 @@ class WorkerProcess(Process):
         self.simulation = launch.simulation
         self.launch = launch
         self.worker = worker
+        self.host_name = f"host {worker // launch.workers_per_host}"
         self.endpoints = []
         self.send_blocked_until = self.receive_blocked_until = self.reads_blocked_until = 0.0
         self.consumer = SimulatedConsumer(self)
         self.session = WorkerSession(
-            launch.settings, worker, name, launch.timeouts, self.consumer, 0
+            launch.settings, worker, name, launch.timeouts, self.consumer, 0, self.host_name
         )
         self.host = self.target_host = None if worker else CoordinatorHost(self)
         self._is_connecting = self._is_leaving = False

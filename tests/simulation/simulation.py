@@ -20,9 +20,11 @@ FIRST_LATER_REQUEST_SEED = 2_000_000_000  # See `SimulatedStore._perform_operati
 class Simulation:
     has_retention = True
     order_versions = (1, 2, 3)
+    confirms_failures = True  # False replays a schedule that was found before those messages.
 
     def __init__(self, seed):
         self.random = random.Random(seed)
+        self.host_random = random.Random(f"hosts {seed}")
         self.delays_later_requests = seed >= FIRST_LATER_REQUEST_SEED
         self.scheduler = Scheduler()
         self.statistics = Counter()

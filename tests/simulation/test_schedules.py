@@ -3,17 +3,22 @@
 import os
 import subprocess
 import sys
+from unittest.mock import patch
 
 import pytest
 
 from tests.simulation.faults import FAULTS
 from tests.simulation.runner import Summary, run_schedules
+from tests.simulation.simulation import Simulation
 
 REQUIRED_STATES = {
     "coordinator: receive Join",
     "coordinator: receive SummaryReport",
     "coordinator: receive CursorReport",
     "coordinator: receive Leave",
+    "coordinator: receive FailureReport",
+    "coordinator: receive ProbeReport",
+    "worker: receive FailureVerdict",
     "storage: read manifests",
     "storage: write start record",
     "storage: write bad-rows",
@@ -35,6 +40,13 @@ REQUIRED_STATES = {
 }
 
 
+def check_recorded_schedule(seed):
+    """The messages that confirm failures change a seed's schedule, so run it both ways."""
+    assert run_schedules([seed]).failures == []
+    with patch.object(Simulation, "confirms_failures", False):
+        assert run_schedules([seed]).failures == []
+
+
 def test_schedules_keep_the_promises():
     summary = Summary()
     for seed in range(800):
@@ -44,6 +56,7 @@ def test_schedules_keep_the_promises():
     state_counts, kind_counts = summary.count_faults()
     assert not REQUIRED_STATES - state_counts.keys()
     assert sorted(kind_counts) == list(FAULTS)
+    assert summary.statistics["rows that only one host rejected"]
 
 
 def test_seed_replays_the_same_events_in_another_process(pytestconfig):
@@ -62,7 +75,7 @@ def test_seed_replays_the_same_events_in_another_process(pytestconfig):
 
 @pytest.mark.parametrize("seed", [2352, 1_000_001_470, 1_000_011_039])
 def test_skip_selects_the_run_of_a_partly_delivered_step(seed):
-    assert run_schedules([seed]).failures == []
+    check_recorded_schedule(seed)
 
 
 def test_schedules_with_faults_in_fence_requests_and_bad_row_listings():
@@ -70,13 +83,13 @@ def test_schedules_with_faults_in_fence_requests_and_bad_row_listings():
 
 
 def test_skip_while_a_live_run_stores_its_resolution():
-    assert run_schedules([1_000_005_887]).failures == []
+    check_recorded_schedule(1_000_005_887)
 
 
 def test_accepted_transform_change_in_the_tail_of_whole_documents():
-    assert run_schedules([1_000_001_707]).failures == []
+    check_recorded_schedule(1_000_001_707)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row keeps its earlier measurement")
 def test_new_transform_version_is_accepted_after_other_columns_and_a_filter():
-    assert run_schedules([2_000_502_724]).failures == []
+    check_recorded_schedule(2_000_502_724)

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from exactstream.checkpoint.corpora import JobExclusions
 from exactstream.checkpoint.exclusions import relocate_compiled_lists
+from exactstream.checkpoint.listed_errors import find_listed_error_types
 from exactstream.checkpoint.manifest import Manifest
 from exactstream.checkpoint.records import CheckpointEntry, Skip
 from exactstream.checkpoint.skip_replay import ReplayResult, ReplayTask, SkipResolver
@@ -47,6 +48,9 @@ class Resumption:
         self._settings = settings
         self._exclusions = exclusions
         check_new_run(settings, self._saved_settings, self._state)  # Before any start record.
+        self._listed_error_types = self._state.listed_error_types
+        if any(source.has_transform or source.has_filter for source in settings.sources):
+            self._listed_error_types = find_listed_error_types(skip_store.store, self._state)
         pending = {s.key: s for s in entry.list_pending_skips() if not s.is_omitted(self._state)}
         self._resolvers = [
             SkipResolver(skip_store, skip)
@@ -59,6 +63,7 @@ class Resumption:
         if self._resolvers:
             state, task = self._resolvers[0].create_task(settings)
             exclusions = relocate_compiled_lists(state.exclusions, self._exclusions)
+            state = replace(state, listed_error_types=self._listed_error_types)
             return ResumePoint(entry, replace(state, exclusions=exclusions), task)
         self._skips = skip_store.mark_passed_skips(
             select_skips(skip_store, entry, settings), self._state
@@ -73,6 +78,7 @@ class Resumption:
                 rows = (*state.pending_skip_rows, *skip_store.iterate_pending_rows(skip))
                 state = replace(state, pending_skip_rows=rows)
         state = replace(state, earlier_samples=self._list_earlier_samples(state))
+        state = replace(state, listed_error_types=self._listed_error_types)
         return ResumePoint(entry, state, unsampled_names=unsampled_names)
 
     def _list_earlier_samples(self, state: JobState) -> Samples:

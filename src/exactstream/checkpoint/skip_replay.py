@@ -95,7 +95,8 @@ class SkipResolver:
         state = self._definition.add_samples(state, run.settings, run_index)
         # The limit moves no row, and may be what stopped that run.
         fraction = max(run.settings.max_bad_row_fraction, settings.max_bad_row_fraction)
-        replayed = replace(run.settings, max_bad_row_fraction=fraction)
+        error_names = tuple(sorted({*run.settings.bad_row_errors, *settings.bad_row_errors}))
+        replayed = replace(run.settings, max_bad_row_fraction=fraction, bad_row_errors=error_names)
         task = ReplayTask(None if replayed == settings else replayed, start, stop)
         task = replace(task, bad_rows=self._definition.bad_rows)
         if later_runs:

@@ -17,7 +17,11 @@ from exactstream.cli.arguments import (
     parse_index,
     parse_number,
 )
-from exactstream.cli.loader_arguments import add_loader_arguments, create_loader_options
+from exactstream.cli.loader_arguments import (
+    add_loader_arguments,
+    create_loader_options,
+    list_bad_row_errors,
+)
 from exactstream.cli.output import escape_text
 from exactstream.cli.source_arguments import (
     create_sources,
@@ -136,6 +140,7 @@ def _create_loader(arguments: argparse.Namespace) -> "exactstream.Loader":
         drop_last=arguments.drop_last,
         prefetch_rows=arguments.prefetch_rows,
         max_bad_row_fraction=arguments.max_bad_row_fraction,
+        bad_row_errors=list_bad_row_errors(arguments),
         read_only=arguments.read_only,
         supersede=arguments.supersede,
         packing=PackingOptions(length, arguments.separator_token_id) if length else None,
@@ -157,4 +162,5 @@ def _create_logged_settings(arguments: argparse.Namespace) -> LoggedSettings:
         transform=arguments.transform,
         transform_is_batched=arguments.transform_batch_size is not None,
         transform_takes_context=arguments.transform_with_context,
+        bad_row_errors=list_bad_row_errors(arguments),
     )

@@ -14,8 +14,10 @@ from exactstream.cli.arguments import (
     parse_number,
 )
 from exactstream.cli.source_arguments import add_source_arguments
+from exactstream.importing import import_error_types
 from exactstream.options import LoaderOptions, PrefetchOptions, TimeoutOptions, TransformOptions
 from exactstream.storage import StorageOptions
+from exactstream.transform.failures import describe_error_types
 
 
 def add_loader_arguments(parser: argparse.ArgumentParser) -> None:
@@ -52,10 +54,27 @@ def add_transform_arguments(parser: argparse.ArgumentParser) -> "argparse._Argum
     """Add the options that name the transform and its calling convention."""
     group = parser.add_argument_group("transform")
     add = group.add_argument
-    add("--transform", metavar="MODULE:FUNCTION", help="an exception makes the row bad")
+    add("--transform", metavar="MODULE:FUNCTION", help="a data error makes the row bad")
+    add_bad_row_error_option(group)
     add("--transform-batch-size", type=parse_count, metavar="COUNT", help="it takes a list of rows")
     add("--transform-with-context", action="store_true", help="it also takes a RowContext")
     return group
+
+
+def add_bad_row_error_option(group: "argparse._ActionsContainer") -> None:
+    group.add_argument(
+        "--bad-row-error",
+        dest="bad_row_errors",
+        action="append",
+        default=[],
+        metavar="MODULE:CLASS",
+        help="a further exception that makes a row bad, or a built-in one's name; repeatable",
+    )
+
+
+def list_bad_row_errors(arguments: argparse.Namespace) -> tuple[str, ...]:
+    """Return the qualified names of the classes of `--bad-row-error`."""
+    return describe_error_types(import_error_types(arguments.bad_row_errors))
 
 
 def _add_transform_pool_arguments(group: "argparse._ArgumentGroup") -> None:

@@ -1,5 +1,6 @@
 """Reads one row, and decodes and transforms it as the loader would."""
 
+from collections.abc import Collection
 from dataclasses import dataclass
 from typing import Any
 
@@ -9,7 +10,7 @@ from exactstream.formats.images import load_images
 from exactstream.index import Index
 from exactstream.transform.caller import RowContext, TransformTask
 from exactstream.transform.executor import TransformPool
-from exactstream.transform.failures import FILTERED, Failure, FailureKind, reclassify_quotation
+from exactstream.transform.failures import FILTERED, Failure, FailureKind, describe_remedy
 
 _MAX_TEXT_LENGTH = 2000
 
@@ -36,8 +37,13 @@ class InspectedRow:
     line: str | None = None
 
 
-def inspect_row(index: Index, context: RowContext, pool: TransformPool | None) -> InspectedRow:
-    """Evaluate row `context.row_id`. An environment error raises, as it never makes a row bad."""
+def inspect_row(
+    index: Index,
+    context: RowContext,
+    pool: TransformPool | None,
+    accepted_errors: Collection[str] = (),
+) -> InspectedRow:
+    """Evaluate row `context.row_id`. An exception that makes no row bad raises."""
     row_id = context.row_id
     result = InspectedRow(row_id, *index.locate_row(row_id))
     try:
@@ -53,7 +59,7 @@ def inspect_row(index: Index, context: RowContext, pool: TransformPool | None) -
         result.line = None if line is None else line.decode(errors="backslashreplace")
         return result
     if pool is not None:
-        failure = _transform_row(pool, index, context)
+        failure = _transform_row(pool, index, context, accepted_errors)
         result.is_filtered = failure == FILTERED
         result.is_transformed = not result.is_filtered
         if failure and not result.is_filtered:
@@ -63,7 +69,9 @@ def inspect_row(index: Index, context: RowContext, pool: TransformPool | None) -
     return result
 
 
-def _transform_row(pool: TransformPool, index: Index, context: RowContext) -> Failure | None:
+def _transform_row(
+    pool: TransformPool, index: Index, context: RowContext, accepted_errors: Collection[str]
+) -> Failure | None:
     row = index.read_row(context.row_id)  # The transform may modify its copy.
     contexts = [context] if pool.options.with_context else None
     _, failures = pool.run_task(
@@ -73,11 +81,11 @@ def _transform_row(pool: TransformPool, index: Index, context: RowContext) -> Fa
     )
     if (failure := failures.get(0)) is None:
         return None
-    failure = reclassify_quotation(failure, index.read_row(context.row_id))
+    failure = failure.apply_declarations(accepted_errors)
     if failure.kind not in (FailureKind.BAD_ROW, FailureKind.FILTERED):
         raise TransformError(
-            f"the transform raised {failure.error_type}, which never makes a row bad: "
-            f"{failure.message}"
+            f"the transform raised {failure.error_type}: {failure.message}. "
+            f"{describe_remedy(failure)}"
         )
     return failure
 

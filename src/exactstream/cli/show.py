@@ -16,7 +16,7 @@ from exactstream.cli.arguments import (
 )
 from exactstream.cli.build_selection import select_build
 from exactstream.cli.checkpoint_location import open_location
-from exactstream.cli.loader_arguments import add_transform_arguments
+from exactstream.cli.loader_arguments import add_transform_arguments, list_bad_row_errors
 from exactstream.cli.output import (
     add_json_option,
     print_json,
@@ -136,7 +136,9 @@ def _show_row(
     index = select_build(arguments, index, source)
     context = create_row_context(arguments.seed, source, arguments.epoch, arguments.row)
     pool = _create_pool(arguments, resources, False, frozenset(_list_filters(arguments)))
-    print_result(arguments, inspect_row(index, context, pool), print_row)
+    print_result(
+        arguments, inspect_row(index, context, pool, list_bad_row_errors(arguments)), print_row
+    )
 
 
 def _show_steps(
@@ -145,7 +147,7 @@ def _show_steps(
     if arguments.checkpoint_location is None:
         raise ConfigurationError("--step needs --checkpoint-location")
     store = resources.enter_context(open_location(arguments))[0]
-    replayer = StepReplayer(store, arguments.run_number)
+    replayer = StepReplayer(store, arguments.run_number, list_bad_row_errors(arguments))
     steps = _replay_steps(arguments, replayer, locations, resources)
     if arguments.json:
         print_json(list(steps))

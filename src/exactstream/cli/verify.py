@@ -14,6 +14,7 @@ from exactstream.cli.arguments import (
     create_storage_options,
     parse_count,
 )
+from exactstream.cli.loader_arguments import add_bad_row_error_option, list_bad_row_errors
 from exactstream.cli.output import (
     add_json_option,
     print_line,
@@ -60,6 +61,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         ("--index", "INDEX_LOCATION", "gives its --columns, and the row counts of deleted files"),
     ]:
         add_list_option(parser, option, metavar, help_text)
+    add_bad_row_error_option(parser)
     add("--checkpoint-location", metavar="LOCATION", help="also check its commit log and bad rows")
     add("--reference", type=Path, metavar="LOG_DIRECTORY", help="a job that must have equal steps")
     add("--allow-incomplete", action="store_true", help="accept a job that has not finished")
@@ -85,6 +87,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     options = VerificationOptions(
         transform=arguments.transform[-1] if arguments.transform else None,
         other_functions=arguments.transform[:-1] + arguments.filter,
+        bad_row_errors=list_bad_row_errors(arguments),
         checkpoint_location=arguments.checkpoint_location,
         original_locations=arguments.original_location,
         storage_options=storage_options,

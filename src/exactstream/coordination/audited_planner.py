@@ -22,9 +22,12 @@ class AuditedPlanner(Planner):
         world_size: int,
         send_event: Callable[[int, PlannerEvent], None],
         replica_count: int = 1,
+        get_host_name: Callable[[int], str] = lambda _: "",
     ) -> None:
         super().__init__(settings, state, world_size, send_event, replica_count)
-        self.auditor = TransformAuditor(settings, state, world_size, self._worker_count, send_event)
+        self.auditor = TransformAuditor(
+            settings, state, world_size, self._worker_count, send_event, get_host_name
+        )
         self.prefetch_failures: dict[int, PrefetchFailure] = {}  # By worker.
 
     def handle_event(self, worker: int, event: SequencerEvent) -> None:
@@ -38,7 +41,7 @@ class AuditedPlanner(Planner):
     def list_awaited_workers(self) -> list[int]:
         if super()._can_rebalance():
             return self.auditor.list_awaited_workers()
-        return super().list_awaited_workers()
+        return self.auditor.router.resolve_awaited_workers(super().list_awaited_workers())
 
     def _change_phase(self, transition: Transition) -> None:
         active_indices = self._schedule.shares

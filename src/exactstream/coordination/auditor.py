@@ -9,12 +9,15 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from exactstream import errors
+from exactstream.coordination.failure_router import FailureRouter
 from exactstream.errors import TooManyBadRowsError, TransformError
 from exactstream.order.events import (
     AcceptedRow,
     AuditEvent,
+    AuditorEvent,
     BadRowSurge,
-    CauseReport,
+    FailureReport,
+    ListedErrorType,
     ProbeFailure,
     ProbeReport,
     ProbeRequest,
@@ -45,13 +48,12 @@ class TransformAuditor:
     """Has workers evaluate chosen rows, and raises if the outcomes show that rows would be lost.
 
     `AuditedPlanner` passes it the workers' events. It performs no I/O and reclassifies no row.
-    Checkpoints and the ends of epochs wait until it `is_idle`. A checkpoint waits for no
-    confirmation if all transform failures that it adds are in `confirmed_rows`.
+    Checkpoints and the ends of epochs wait until it `is_idle`.
 
     Attributes:
         samples: By source name, the outcomes that checkpoints store and later runs must reproduce.
         sampled_names: The sources whose entry in `samples` worker 0 has produced or reproduced.
-        confirmed_rows: The source name, epoch and ID of each row that has failed on two workers.
+        listed_error_types: The next checkpoint's `JobState.listed_error_types`.
     """
 
     def __init__(
@@ -60,12 +62,13 @@ class TransformAuditor:
         state: JobState,
         world_size: int,
         worker_count: int,
-        send_request: Callable[[int, ProbeRequest], None],
+        send_request: Callable[[int, AuditorEvent], None],
+        get_host_name: Callable[[int], str],
     ) -> None:
         self.samples = state.samples
         self.sampled_names: set[str] = set()
         self._earlier_samples = state.earlier_samples
-        self.confirmed_rows: set[tuple[str, int, int]] = set()
+        self.listed_error_types = set(state.listed_error_types or ())
         self._settings = settings
         self._sources = {source.settings.name: source for source in state.phase.sources}
         self._world_size = world_size
@@ -74,7 +77,15 @@ class TransformAuditor:
         self._send_request = send_request
         self._request_ids = count()
         self._pending: dict[int, tuple[int, Callable[[ProbeReport], None]]] = {}
-        self._confirmation_count = 0  # Among the pending requests.
+        self._get_host_name = get_host_name
+        self.router = FailureRouter(
+            world_size,
+            worker_count,
+            get_host_name,
+            self._describe_host,
+            self._request_ids,
+            send_request,
+        )
         self._joined_workers: set[int] = set()
         self._unsent_requests: defaultdict[int, list[ProbeRequest]] = defaultdict(list)
         self._unrequested_samples = list_required_sources(settings, state)
@@ -97,11 +108,6 @@ class TransformAuditor:
     def is_idle(self) -> bool:
         return not self._pending
 
-    @property
-    def awaits_only_confirmations(self) -> bool:
-        """Whether all pending requests are for rows that failed in a worker's transform."""
-        return 0 < self._confirmation_count == len(self._pending)
-
     def list_awaited_workers(self) -> list[int]:
         return sorted({worker for worker, _ in self._pending.values()})
 
@@ -111,16 +117,21 @@ class TransformAuditor:
             self._joined_workers.add(worker)
             for request in self._unsent_requests.pop(worker, ()):
                 self._send_request(worker, request)
+            self.router.add_worker(worker)
 
     def handle_event(self, worker: int, event: AuditEvent) -> None:
         """Process one event. An exception ends the run on every rank."""
-        if isinstance(event, ProbeReport):
+        if isinstance(event, ProbeReport) and event.request_id in self._pending:
             self._pending.pop(event.request_id)[1](event)
+        elif isinstance(event, ProbeReport):
+            self.router.add_answer(event)
         elif isinstance(event, ProbeFailure):
             error_type = errors.find_error_type(event.error_type) or TransformError
             raise error_type(f"on {self._describe_worker(worker)}, {event.message}")
-        elif isinstance(event, CauseReport):
-            self._request_confirmation(worker, event)
+        elif isinstance(event, FailureReport):
+            self.router.add_report(worker, event)
+        elif isinstance(event, ListedErrorType):
+            self.listed_error_types.add(event.qualified_name)
         elif isinstance(event, BadRowSurge):
             source = self._sources[event.source].settings
             check_bad_row_count(self._settings, source, event.epoch, event.min_bad_row_count)
@@ -160,6 +171,9 @@ class TransformAuditor:
         replica_index, rank = divmod(worker, self._world_size)
         has_replicas = self._worker_count > self._world_size
         return f"rank {rank}" + f" (replica {replica_index})" * has_replicas
+
+    def _describe_host(self, worker: int) -> str:
+        return f"{self._describe_worker(worker)} (host {self._get_host_name(worker)!r})"
 
     def _request_samples(self) -> None:
         needs_digests = bool(self._settings.packing) or self._worker_count > self._world_size
@@ -236,28 +250,6 @@ class TransformAuditor:
                     f"{difference}. Replicas need identical batches: run the same transform, and "
                     "draw random numbers from RowContext.seed (TransformOptions.with_context)"
                 )
-
-    def _request_confirmation(self, worker: int, cause: CauseReport) -> None:
-        # The most distant worker is the most likely to run on another machine.
-        # The replicas of a rank can share one process, so it is another rank's if there is one.
-        candidate_count = self._world_size if self._world_size > 1 else self._worker_count
-        other = (worker + candidate_count // 2) % candidate_count
-
-        def check_confirmation(report: ProbeReport) -> None:
-            self._confirmation_count -= 1
-            if any(outcome.error_type is None for outcome in report.outcomes):
-                raise TransformError(
-                    f"the transform fails on {self._describe_worker(worker)} for a row that it "
-                    f"accepts on {self._describe_worker(other)}. {_WORKER_REMEDY}. In source "
-                    f"{cause.source!r}, {cause.description}"
-                )
-            if report.outcomes:  # A row with an environment error has none.
-                self.confirmed_rows.add((cause.source, cause.epoch, cause.row_id))
-
-        if other != worker:
-            request = ProbeRequest(cause.source, cause.epoch, [cause.row_id], cause.content)
-            self._confirmation_count += 1
-            self._request_probe(other, request, check_confirmation)
 
     def _start_rate_test(self, source: str, epoch: int) -> None:
         self._surging_workers[source].clear()

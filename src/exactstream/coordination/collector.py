@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from exactstream.checkpoint.bad_rows import BadRowChunk, decode_bad_rows
+from exactstream.checkpoint.bad_rows import BadRowChunk
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.checkpoint.status import PendingCheckpointStatus
 from exactstream.coordination.audited_planner import AuditedPlanner
@@ -40,7 +40,6 @@ class _PendingCheckpoint:
     dependent_workers: set[int] = field(default_factory=set)  # Their `commit_after` is unfinished.
     reports: dict[int, CursorReport] = field(default_factory=dict)
     are_reports_checked: bool = False
-    transform_failures: set[tuple[str, int, int]] | None = None  # Decoded on demand.
 
 
 class CheckpointCollector:
@@ -227,10 +226,7 @@ class CheckpointCollector:
                 name, epoch = source.settings.name, source.epoch
                 position_count = sum(sum(pending.reports[r].cursors[index].cursors) for r in ranks)
                 auditor.check_checkpoint(name, epoch, position_count, counts[name, epoch])
-        if auditor.is_idle or (
-            auditor.awaits_only_confirmations
-            and self._find_transform_failures(key) <= auditor.confirmed_rows
-        ):
+        if auditor.is_idle:
             return True
         if self._closed_workers and (
             closed := self._closed_workers.intersection(auditor.list_awaited_workers())
@@ -238,15 +234,6 @@ class CheckpointCollector:
             names = self._settings.describe_workers(closed)
             self._refuse_checkpoint(key, f"{names} closed before its transform was checked")
         return False
-
-    def _find_transform_failures(self, key: CheckpointKey) -> set[tuple[str, int, int]]:
-        """Return the new bad rows of checkpoint `key` that a faulty host could have caused."""
-        if (pending := self._pending[key]).transform_failures is None:
-            rows = decode_bad_rows(c for entry in self._chunks if entry[0] <= key for c in entry[2])
-            pending.transform_failures = {
-                (row.source, row.epoch, row.row_id) for row in rows if row.stage != "decode"
-            }
-        return pending.transform_failures
 
     def _count_bad_rows(self, key: CheckpointKey) -> Counter[tuple[str, int]]:
         """Return the bad rows up to checkpoint `key`, by source name and epoch."""
@@ -311,6 +298,7 @@ def merge_state(
         omitted_steps=start.omitted_steps,
         has_ended=not compute_shares(phase.sources),
         sequence_checksum=sequence_checksum,
+        listed_error_types=tuple(sorted(planner.auditor.listed_error_types)),
     )
 
 

@@ -196,6 +196,7 @@ class Coordinator:
         self._departures.check_confirmation()
         self._advance_run()
         if self._planner:
+            self._planner.auditor.router.check_timers(now)
             overdue_seconds = get_overdue_seconds(self._timeouts)
             self._stall_collector.update_stall(self._planner, now, overdue_seconds)
         if self._status_time is None or now - self._status_time >= STATUS_SECONDS:
@@ -416,7 +417,12 @@ class Coordinator:
         settings, send_message = self._settings, self.membership.send_message
         job = (point.replay.settings if point.replay else None) or settings.job
         self._planner = AuditedPlanner(
-            job, point.state, settings.world_size, send_message, settings.replica_count
+            job,
+            point.state,
+            settings.world_size,
+            send_message,
+            settings.replica_count,
+            lambda worker: self.membership.members[worker].host_name,
         )
         self._collector = CheckpointCollector(
             settings, self._planner, self._timeouts.checkpoint_seconds, send_message

@@ -2,11 +2,11 @@
 
 import heapq
 
+from exactstream.coordination.audited_planner import AuditedPlanner
 from exactstream.coordination.collector import CheckpointCollector
 from exactstream.coordination.membership import Member, Membership
 from exactstream.coordination.messages import ConfirmationEnd, Leave, Release, RunSettings
 from exactstream.coordination.stopping import StopCollector
-from exactstream.order.planner import Planner
 
 
 class Departures:
@@ -16,7 +16,7 @@ class Departures:
         self,
         settings: RunSettings,
         membership: Membership,
-        planner: Planner,
+        planner: AuditedPlanner,
         collector: CheckpointCollector,
         stop_collector: StopCollector,
     ) -> None:
@@ -35,10 +35,13 @@ class Departures:
         heapq.heappush(self._leaving, (leave.required_round, member.worker))
         self._collector.close_worker(member.worker)
         self._stop_collector.close_worker(member.worker)
+        if leave.error:  # It does not wait for its `Release`.
+            self._planner.auditor.router.remove_worker(member.worker)
 
     def remove_exited_workers(self, members: list[Member]) -> None:
         for member in members:
             member.is_released = True
+            self._planner.auditor.router.remove_worker(member.worker)
             if not member.leave:
                 member.has_exited = True
                 self.add_leave(member, Leave(0))
@@ -50,6 +53,7 @@ class Departures:
             _, worker = heapq.heappop(self._leaving)
             self._membership.send_message(worker, Release())
             self._membership.members[worker].is_released = True
+            self._planner.auditor.router.remove_worker(worker)
 
     def check_confirmation(self) -> None:
         """Tell the others once the next confirmation needs a worker that has left."""

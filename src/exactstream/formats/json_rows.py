@@ -175,7 +175,10 @@ class JsonLinesDecoder:
         self._options = options
         self._has_options = options != ReadOptions()
         self._extract_text = extract_text
-        self._checked_codec = ByteRowCodec(lambda line: self._apply_options(decode_line(line)))
+        self._checked_codec = ByteRowCodec(self.decode_row)
+
+    def decode_row(self, line: bytes) -> Row:
+        return self._apply_options(decode_line(line))
 
     def select_extents(self, block: Block) -> Sequence[Extent]:
         return block.extents

@@ -409,6 +409,21 @@ class Index:
             raise errors[0]
         return dict(rows[0])
 
+    def find_row_decoder(self, row_id: int, format_name: str) -> Callable[[bytes], Any] | None:
+        """Return the function that decodes the row's stored bytes, if finding it needs no read.
+
+        `format_name` is that of the row's file, or empty for the bytes of a shuffled copy.
+        """
+        from exactstream.formats.json_rows import JsonLinesDecoder
+
+        if format_name:
+            decoder = None if self.copy_reader else self._decoders[format_name]
+            return decoder.decode_row if isinstance(decoder, JsonLinesDecoder) else None
+        if not (reader := self.copy_reader):
+            return None
+        file_index = int(reader.row_map.file_row_offsets.searchsorted(row_id, "right")) - 1
+        return reader.files[file_index].decode_row
+
     def read_row_bytes(self, row_id: int) -> bytes | None:
         """Return the line of a JSON Lines row without its line end, or None for another format."""
         from exactstream.formats.json_rows import JsonLinesDecoder, extract_copied_line

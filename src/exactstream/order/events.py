@@ -58,14 +58,37 @@ class AcceptedRow(Message, frozen=True):
     row_id: int
 
 
-class CauseReport(Message, frozen=True):
-    """A row that failed in the transform, for a second worker to confirm."""
+class FailedRow(Struct, frozen=True, array_like=True):
+    """A row for a second worker to evaluate. The optional fields save that worker a read."""
 
+    row_id: int
+    stored_data: bytes | None = None  # The argument of `Index.find_row_decoder`'s result.
+    format_name: str = ""
+    content: RowContent = RowContent()
+
+
+class FailureReport(Message, frozen=True):
+    """Rows that have failed on a worker. It skips none of them before the `FailureVerdict`."""
+
+    report_id: int
     source: str
     epoch: int
-    row_id: int
-    content: RowContent
-    description: str
+    rows: list[FailedRow]
+
+
+class FailureVerdict(Message, frozen=True):
+    """A second worker has evaluated the rows of a `FailureReport`."""
+
+    report_id: int
+    accepted_row_ids: list[int]  # They have not failed there, and so are not bad.
+    reporter_name: str = ""  # With its host. Both names are set only with `accepted_row_ids`.
+    verifier_name: str = ""
+
+
+class ListedErrorType(Message, frozen=True):
+    """The worker's first bad row with an exception class that needs a declaration."""
+
+    qualified_name: str
 
 
 class BadRowSurge(Message, frozen=True):
@@ -88,6 +111,7 @@ class ProbeRequest(Message, frozen=True):
     needs_content: bool = False
     request_id: int = 0
     has_row_numbers: bool = False  # Whether `row_ids` counts only the rows of the source's subset.
+    failed_rows: list[FailedRow] = []  # The same rows, if they have failed on another worker.
 
 
 class ProbeReport(Message, frozen=True):
@@ -139,6 +163,15 @@ class PhaseChange(Message, frozen=True):
         return replace(self.phase, sources=previous.sources).replace_sources(self.sources)
 
 
-AuditEvent = TransformNotice | AcceptedRow | CauseReport | BadRowSurge | ProbeReport | ProbeFailure
+AuditEvent = (
+    TransformNotice
+    | AcceptedRow
+    | FailureReport
+    | ListedErrorType
+    | BadRowSurge
+    | ProbeReport
+    | ProbeFailure
+)
 SequencerEvent = Progress | SummaryReport | PrefetchFailure | AuditEvent
-PlannerEvent = Confirmation | SummaryRequest | PhaseChange | ProbeRequest
+AuditorEvent = ProbeRequest | FailureVerdict  # Each is for one worker, and not for its replicas.
+PlannerEvent = Confirmation | SummaryRequest | PhaseChange | AuditorEvent

@@ -102,6 +102,7 @@ class JobSettings(Struct, frozen=True):
     shuffle: bool = True
     batch_size_changes: Changes[int] = ()  # `global_batch_size` applies before the first.
     accepted_transform_versions: tuple[str | None, ...] = ()
+    bad_row_errors: tuple[str, ...] = ()  # Sorted qualified names of exception classes.
     # If any size is elastic, the requested ones from step 0 on. `global_batch_size` and
     # `batch_size_changes` are always those that the run delivers. See `order.batch_sizes`.
     batch_size_targets: tuple[tuple[int, BatchSizeTarget], ...] = ()
@@ -418,6 +419,9 @@ class JobState(Struct, frozen=True):
     # With packing, a step and the sum of `Step.compute_checksum` since then. None before format 4.
     sequence_checksum: tuple[int, int] | None = None
     pending_skip_rows: tuple[PendingSkipRows, ...] = ()  # Only for a check. No manifest has them.
+    # The declared exception classes that have made a row bad, and stay accepted. None before
+    # format 5, whose bad rows supply the names without a module.
+    listed_error_types: tuple[str, ...] | None = None
 
     @property
     def is_at_epoch_start(self) -> bool:
@@ -462,6 +466,7 @@ class JobState(Struct, frozen=True):
                 rows.select_rank(self.split_count, rank, world_size)
                 for rows in self.pending_skip_rows
             ),
+            listed_error_types=self.listed_error_types,
         )
 
 
@@ -496,6 +501,17 @@ def list_required_sources(settings: JobSettings, state: JobState) -> list[str]:
     used_names = {source.name for source in settings.sources if source.is_used}
     names = (source.settings.name for source in state.phase.sources if not source.is_finished)
     return [name for name in names if name in used_names]
+
+
+def list_plain_sources(settings: JobSettings) -> set[str]:
+    """Return the names of the sources whose rows are delivered as they are decoded."""
+    sources = () if settings.packing else settings.sources
+    return {source.name for source in sources if not (source.has_transform or source.has_filter)}
+
+
+def list_accepted_errors(settings: JobSettings, state: JobState) -> frozenset[str]:
+    """Return the argument of `Failure.apply_declarations` for a run from `state`."""
+    return frozenset(settings.bad_row_errors + (state.listed_error_types or ()))
 
 
 def needs_lookahead(settings: JobSettings, phase: Phase, source_index: int) -> bool:

@@ -17,6 +17,7 @@ import numpy as np
 
 from exactstream.errors import format_message, get_error_type_name
 from exactstream.order.events import (
+    FailureVerdict,
     PhaseChange,
     PlannerEvent,
     PrefetchFailure,
@@ -107,11 +108,11 @@ class Pipeline:
         self.settings = settings
         self.transform_rows = partial(transform_requested_rows, settings, state, pool)
         self._send_event = send_event
-        recorder = BadRowRecorder(job, send_event, settings.lists_as_numpy)
+        recorder = BadRowRecorder(job, send_event)
         self.describe_main_cause = recorder.describe_main_cause
         # The thread deletes these three when it stops, which releases all blocks and rows.
         self._scheduler = Scheduler(settings, state, send_event)
-        self._processor = RowProcessor(self._scheduler, pool, job, state, indexes, recorder)
+        self._processor = RowProcessor(self._scheduler, pool, settings, state, recorder, send_event)
         self._probes = ProbeQueue(
             job,
             state,
@@ -240,7 +241,7 @@ class Pipeline:
                 elif isinstance(event, ProbeRequest):
                     self._probes.add_request(event)
                 elif event is not None:
-                    self._event_count += 1
+                    self._event_count += not isinstance(event, FailureVerdict)
                     if isinstance(event, SummaryRequest | PhaseChange):
                         self._unanswered_event = event
                     self._processor.handle_event(event)
@@ -257,13 +258,16 @@ class Pipeline:
             self._released_item_count += item_count
         now = time.monotonic()
         scheduler.advance_rounds(self._released_step_count, self._released_item_count, now)
-        self._unanswered_event = None
+        if not processor.gate.has_deferred_events:
+            self._unanswered_event = None
         self._send_resume_blocks()
         self._output_steps()
         has_capacity = processor.has_capacity
         task = scheduler.take_task() if has_capacity else None
         is_busy = self._start_reads(now) or bool(task) or (has_capacity and scheduler.can_advance)
-        self._is_waiting_for_planner = not is_busy and scheduler.is_waiting_for_planner
+        self._is_waiting_for_planner = not is_busy and (
+            scheduler.is_waiting_for_planner or processor.gate.is_waiting_for_verdict
+        )
         if not is_busy or now >= self._status_time:
             self._status_time = now + _STATUS_SECONDS * is_busy
             self._publish_status(*scheduler.measure_prefetch())

@@ -1,8 +1,8 @@
 """Decodes and transforms the rows of the scheduler's tasks, and decides which are bad."""
 
 import time
-from collections import deque
-from collections.abc import Callable, Iterator, Mapping
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from functools import partial
@@ -10,25 +10,43 @@ from typing import Any
 
 import numpy as np
 
+from exactstream.errors import TransformError
 from exactstream.formats.images import has_decoded_images, load_images
 from exactstream.formats.row_table import CODEC, create_object_array, map_values
 from exactstream.formats.token_blocks import TokenLayout, locate_tokens, remove_separator
-from exactstream.index import Index
 from exactstream.order.buffers import SkippedRows
-from exactstream.order.events import PhaseChange, PlannerEvent
+from exactstream.order.events import (
+    AuditEvent,
+    FailureVerdict,
+    PhaseChange,
+    PlannerEvent,
+)
 from exactstream.order.ragged import encode_runs
 from exactstream.order.shuffle import IntArray
-from exactstream.order.state import DROPPED_STAGE, BadRow, JobSettings, JobState
+from exactstream.order.state import (
+    DROPPED_STAGE,
+    BadRow,
+    JobState,
+    list_accepted_errors,
+    list_plain_sources,
+)
 from exactstream.order.token_rows import NO_TOKENS, TokenRows
+from exactstream.pipeline.confirmation_gate import ConfirmationGate, FailureGroup
 from exactstream.pipeline.scheduler import Scheduler, TaskResult
+from exactstream.pipeline.settings import PipelineSettings
 from exactstream.reading.memory import estimate_object_bytes
 from exactstream.reading.source_rows import SourceRow, describe_row
 from exactstream.reading.tasks import RowTask
-from exactstream.transform.bad_rows import BadRowRecorder, shorten_message
+from exactstream.transform.bad_rows import BadRowRecorder, describe_failure, shorten_message
 from exactstream.transform.caller import RowContext, RowKeys, TransformResult, TransformTask
+from exactstream.transform.confirmation import describe_failed_row, group_failed_rows
 from exactstream.transform.executor import TransformPool
-from exactstream.transform.failure_classifier import FailureClassifier, create_row_context
-from exactstream.transform.failures import FILTERED, Failure, FailureKind, describe_decode_error
+from exactstream.transform.failure_classifier import (
+    FailureClassifier,
+    RowResult,
+    create_row_context,
+)
+from exactstream.transform.failures import Failure, FailureKind, describe_decode_error
 
 _MAX_CALL_ROWS = 256
 _CALLS_PER_EXECUTOR = 4  # More calls shorten the wait for the last one; fewer cost less to send.
@@ -54,6 +72,37 @@ class _StartedTask:
 
 
 @dataclass(slots=True)
+class _EvaluatedTask:
+    """A task whose calls have ended. The keys are offsets in the task."""
+
+    started: _StartedTask
+    values: Any
+    row_bytes: float
+    failures: dict[int, Failure]  # Of the rows that are filtered, or have failed repeatedly.
+
+    def get_stage(self, offset: int) -> str:
+        return "decode" if offset in self.started.decode_errors else "transform"
+
+    def list_failed_offsets(self) -> list[int]:
+        return sorted(i for i, f in self.failures.items() if f.kind is not FailureKind.FILTERED)
+
+    def list_source_offsets(self) -> dict[int, dict[int, int]]:
+        """Return the offsets of the failed rows, by source index and row ID."""
+        task = self.started.task
+        offsets: defaultdict[int, dict[int, int]] = defaultdict(dict)
+        for offset in self.list_failed_offsets():
+            offsets[task.source_indices.item(offset)][task.row_ids.item(offset)] = offset
+        return offsets
+
+    def set_result(self, offset: int, result: RowResult) -> None:
+        self.values[offset] = result.value
+        if result.failure:
+            self.failures[offset] = result.failure
+        else:
+            del self.failures[offset]
+
+
+@dataclass(slots=True)
 class _DividedRow:
     """The outcome of a row that a tail has divided among queues. Only its first part is decoded."""
 
@@ -63,17 +112,21 @@ class _DividedRow:
 
 
 class RowProcessor:
-    """Runs a scheduler's tasks in order. Only the prefetch thread calls it."""
+    """Runs a scheduler's tasks in order. Only the prefetch thread calls it.
+
+    It is the `GateListener` of `gate`, which withholds the results of tasks with failed rows.
+    """
 
     def __init__(
         self,
         scheduler: Scheduler,
         pool: TransformPool | None,
-        settings: JobSettings,
+        pipeline: PipelineSettings,
         state: JobState,
-        indexes: Mapping[str, Index],
         recorder: BadRowRecorder,
+        send_event: Callable[[AuditEvent], None],
     ) -> None:
+        settings, indexes = pipeline.job, pipeline.indexes
         self._source_names = names = scheduler.sequencer.source_names
         self._source_epochs = scheduler.sequencer.source_epochs
         self._indexes = {i: indexes[name] for i, name in enumerate(names) if name in indexes}
@@ -86,6 +139,7 @@ class RowProcessor:
                 index,
                 state.samples.get(name, ()),
                 checks_images=checks_images,
+                accepted_errors=list_accepted_errors(settings, state),
             )
             for name, index in indexes.items()
             if pool
@@ -98,11 +152,7 @@ class RowProcessor:
             source = state.phase.sources[i].settings
             has_function = pool and (source.has_filter or source.has_transform)
             self._packs_stored_tokens[i] = index.has_token_rows and not has_function
-        plain_names = {
-            s.name
-            for s in settings.sources
-            if not (s.has_transform or s.has_filter or settings.packing)
-        }
+        plain_names = list_plain_sources(settings)
         self._delivers_decoded_rows = np.array([name in plain_names for name in names])
         self._separator = settings.packing.separator_token_id if settings.packing else None
         self._has_filters = any(source.has_filter for source in settings.sources)
@@ -112,20 +162,27 @@ class RowProcessor:
         self._settings = settings
         self._recorder = recorder
         self._started_tasks: deque[_StartedTask] = deque()
+        self.gate: ConfirmationGate[_EvaluatedTask] = ConfirmationGate(self, send_event)
+        self._needs_confirmation = pipeline.world_size * pipeline.replica_count > 1
+        self._lists_as_numpy = pipeline.lists_as_numpy
         self._source_row_counts = np.zeros(len(names), np.int64)
         # By source and row ID. The value is None until the first part's task has finished.
         self._divided_rows: dict[tuple[int, int], _DividedRow | None] = {}
 
     @property
     def has_capacity(self) -> bool:
-        """Whether the pool is about to run out of work."""
+        """Whether the pool is about to run out of work, and a task may start."""
         running_count = sum(started.count_running_calls() for started in self._started_tasks)
-        return running_count <= (2 * self._pool.size if self._pool else 0)
+        return self.gate.has_capacity and running_count <= (
+            2 * self._pool.size if self._pool else 0
+        )
 
     def handle_event(self, event: PlannerEvent) -> None:
         """Pass an event to the scheduler, once no task holds positions that it could move."""
+        self.gate.handle_event(event)
+
+    def apply_event(self, event: PlannerEvent) -> None:
         if isinstance(event, PhaseChange):
-            self.finish_tasks(should_wait=True)
             self._divided_rows.clear()
         self._scheduler.handle_event(event)
 
@@ -151,11 +208,41 @@ class RowProcessor:
         self._started_tasks.append(started)
 
     def finish_tasks(self, *, should_wait: bool) -> None:
-        """Pass the results of the oldest tasks to the scheduler; with `should_wait`, of all."""
+        """Pass the results of the oldest tasks to `gate`; with `should_wait`, of all."""
         tasks = self._started_tasks
         while tasks and (should_wait or not tasks[0].count_running_calls()):
-            started = tasks.popleft()
-            self._scheduler.finish_task(started.task, self._collect_results(started))
+            evaluated = self._collect_results(tasks.popleft())
+            needs_confirmation = self._needs_confirmation and evaluated.failures
+            self.gate.add_task(
+                evaluated, self._group_failures(evaluated) if needs_confirmation else ()
+            )
+
+    def release_task(self, task: _EvaluatedTask) -> None:
+        self._scheduler.finish_task(task.started.task, self._create_result(task))
+
+    def retry_rows(self, task: _EvaluatedTask, source: str, verdict: FailureVerdict) -> None:
+        """Transform the rows again that the other worker accepts, and raise unless they succeed."""
+        started, offsets = (
+            task.started,
+            task.list_source_offsets()[self._source_names.index(source)],
+        )
+        accepted = [offsets[row_id] for row_id in verdict.accepted_row_ids]
+        if not (remaining := [offset for offset in accepted if offset in started.decode_errors]):
+            rows = {offset: self._decode_source_row(started.task, offset) for offset in accepted}
+            results = self.classifiers[source].retry_accepted_rows(list(rows.values()))
+            if not (remaining := [offset for offset, row in rows.items() if row not in results]):
+                for offset, row in rows.items():
+                    self._recorder.record_recovery(verdict, task.failures[offset])
+                    task.set_result(offset, results[row])
+                return
+        stage, failure = task.get_stage(remaining[0]), task.failures[remaining[0]]
+        bad_row = self._create_bad_row(started, stage, failure, remaining[0])
+        raise TransformError(
+            f"a row keeps failing on {verdict.reporter_name}, but succeeds on "
+            f"{verdict.verifier_name}, so it is not skipped. Repair or replace the first host, "
+            "give all workers the same transform, environment, files and lists_as_numpy, and "
+            f"resume. In source {source!r}, {describe_failure(bad_row, failure)}"
+        )
 
     def _decode_rows(self, task: RowTask) -> tuple[_StartedTask, list[Any]]:
         """Return the rows that decode, except for excluded ones and repeats of a divided row."""
@@ -214,8 +301,8 @@ class RowProcessor:
         source_index = self._indexes[started.task.source_indices.item(offset)]
         return describe_row(source_index, task.row_ids.item(offset), task.blocks[offset])
 
-    def _collect_results(self, started: _StartedTask) -> TaskResult:
-        task, is_packed = started.task, self._settings.packing is not None
+    def _collect_results(self, started: _StartedTask) -> _EvaluatedTask:
+        task = started.task
         results: list[Any] = []
         failures: dict[int, Failure] = {}
         for result in started.results:
@@ -231,9 +318,18 @@ class RowProcessor:
         values.put(started.offsets, create_object_array(results))
         if self._has_filters:
             self._suggest_good_rows(started, failures)
-        bad_rows = {}
+        evaluated = _EvaluatedTask(started, values, row_bytes, failures)
         if failures or started.decode_errors:
-            bad_rows = self._classify_failures(started, values, failures)
+            self._classify_failures(evaluated)
+        return evaluated
+
+    def _create_result(self, evaluated: _EvaluatedTask) -> TaskResult:
+        started, values, failures = evaluated.started, evaluated.values, evaluated.failures
+        task, row_bytes = started.task, evaluated.row_bytes
+        bad_rows = {
+            offset: self._record_row(started, offset, evaluated.get_stage(offset), failures[offset])
+            for offset in evaluated.list_failed_offsets()
+        }
         np.add.at(self._source_row_counts, task.source_indices, 1)
         if bad_rows:
             self._recorder.check_bad_fraction(int(self._source_row_counts.sum()))
@@ -248,7 +344,7 @@ class RowProcessor:
             np.array(sorted(filtered), np.int64),
             partial(self._create_bad_row, started, DROPPED_STAGE, _TOKEN_CHANGE),
         )
-        if not is_packed:
+        if self._settings.packing is None:
             return TaskResult(values, bad_rows, row_bytes, started.seconds, skipped)
         for offset in (*bad_rows, *filtered, *task.excluded_offsets.tolist()):
             values[offset] = NO_TOKENS
@@ -283,28 +379,33 @@ class RowProcessor:
             classifier = self.classifiers[self._source_names[source]]
             classifier.suggest_good_row(row_id, self._source_epochs.item(source))
 
-    def _classify_failures(
-        self, started: _StartedTask, values: Any, failures: dict[int, Failure]
-    ) -> dict[int, BadRow]:
-        """Update `values` and `failures` for the rows that succeed again. Return the bad ones."""
-        task, bad_rows = started.task, {}
-        offsets = {i for i, failure in failures.items() if failure.kind is not FailureKind.FILTERED}
-        for offset in sorted(offsets.union(started.decode_errors)):
-            if error := started.decode_errors.get(offset):
-                failure = describe_decode_error(error)
-                bad_rows[offset] = self._record_row(started, offset, "decode", failure)
-                continue
+    def _classify_failures(self, evaluated: _EvaluatedTask) -> None:
+        """Repeat the failed calls. Afterwards, `evaluated.failures` includes the decode errors."""
+        started, task, failures = evaluated.started, evaluated.started.task, evaluated.failures
+        for offset in evaluated.list_failed_offsets():
             row = self._decode_source_row(task, offset)  # The failed call may have modified it.
             source = task.source_indices.item(offset)
             nearby_rows = self._iterate_nearby_rows(started, source)
             classifier = self.classifiers[self._source_names[source]]
-            values[offset], cause = classifier.classify_failure(row, failures[offset], nearby_rows)
-            if cause == FILTERED:
-                failures[offset] = FILTERED
-            elif cause:
-                bad_rows[offset] = self._record_row(started, offset, "transform", cause)
-                self._recorder.report_cause(bad_rows[offset], cause, row)
-        return bad_rows
+            result = classifier.classify_failure(row, failures[offset], nearby_rows)
+            evaluated.set_result(offset, result)
+        failures |= {i: describe_decode_error(error) for i, error in started.decode_errors.items()}
+
+    def _group_failures(self, evaluated: _EvaluatedTask) -> Iterator[FailureGroup]:
+        task = evaluated.started.task
+        for source, offsets in evaluated.list_source_offsets().items():
+            failed_rows = (
+                describe_failed_row(
+                    self._indexes[source],
+                    task.blocks[offset],
+                    task.rows.take_rows(np.array([offset])),
+                    row_id,
+                    self._lists_as_numpy,
+                )
+                for row_id, offset in offsets.items()
+            )
+            name, epoch = self._source_names[source], self._source_epochs.item(source)
+            yield from ((name, epoch, rows) for rows in group_failed_rows(failed_rows))
 
     def _iterate_nearby_rows(self, started: _StartedTask, source: int) -> Iterator[SourceRow]:
         """Yield evenly spread rows that the task has of `source`."""

@@ -22,7 +22,7 @@ from exactstream.ipc.rpc import Link, LinkClosedError, forward_log_records
 from exactstream.ipc.shared_memory import RecordWriter, SharedMemory
 from exactstream.options import TransformOptions
 from exactstream.order.events import (
-    CauseReport,
+    FailureVerdict,
     PlannerEvent,
     ProbeReport,
     ProbeRequest,
@@ -181,11 +181,11 @@ class _PipelineServer:
     # The messages of every trainer.
 
     def handle_event(self, trainer: _Trainer, event: PlannerEvent) -> None:
-        """Every replica receives all events but probes, so only the first copy counts."""
+        """Every replica receives all events but the auditor's, so only the first copy counts."""
         with self._lock:
             if isinstance(event, ProbeRequest):
                 trainer.probe_ids.add(event.request_id)
-            else:
+            elif not isinstance(event, FailureVerdict):
                 trainer.event_count += 1
                 if trainer.event_count <= self._event_count:
                     return
@@ -263,8 +263,6 @@ class _PipelineServer:
             recipients = self._trainers
             if isinstance(event, ProbeReport):
                 recipients = tuple(t for t in recipients if event.request_id in t.probe_ids)
-            elif isinstance(event, CauseReport):
-                recipients = recipients[:1]
             elif self._accepts_replicas and not isinstance(event, ResumeBlocks):
                 self._sent_events.append(event)
             for trainer in recipients:

@@ -18,3 +18,4 @@ class PipelineSettings:
     prefetch: PrefetchOptions
     has_transform: bool
     lists_as_numpy: bool = False
+    replica_count: int = 1

@@ -10,7 +10,7 @@ from queue import Empty, SimpleQueue
 from typing import Any, NamedTuple
 
 from exactstream.errors import StorageError
-from exactstream.order.events import PlannerEvent, ProbeRequest
+from exactstream.order.events import AuditorEvent, PlannerEvent
 from exactstream.order.state import BlockRecords, JobState
 from exactstream.order.steps import Step, StepBoundary, compute_release_round
 from exactstream.pipeline.collation import Collator
@@ -182,7 +182,7 @@ class StepQueue(ABC):
         return min(stop_round, self._taken[2].assembled_round)
 
     def handle_event(self, event: PlannerEvent) -> None:
-        self._event_count += not isinstance(event, ProbeRequest)
+        self._event_count += not isinstance(event, AuditorEvent)
         self._forward_event(event)
 
     def close(self) -> None:

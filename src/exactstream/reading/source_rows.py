@@ -66,9 +66,9 @@ def read_rows(index: Index, row_ids: Sequence[int], epoch: int) -> Iterator[Sour
         start += count
 
 
-def encode_content(rows: Sequence[SourceRow]) -> bytes:
+def encode_content(rows: Sequence[SourceRow], max_byte_count: int = _MAX_CONTENT_BYTES) -> bytes:
     """Encode rows for another worker. Return b"" if they are too large or would change type."""
-    is_small = sum(row.byte_count for row in rows) < _MAX_CONTENT_BYTES
+    is_small = sum(row.byte_count for row in rows) < max_byte_count
     if not is_small or any(row.decode_error for row in rows):
         return b""
     try:

@@ -148,8 +148,10 @@ class DecodingJob(SingleRankJob):
         job, start, indexes = self._settings, self._start, self._indexes
         settings = PipelineSettings(job, 0, 1, indexes, 0, PrefetchOptions(), pool is not None)
         self._scheduler = Scheduler(settings, start, self._send_event)
-        recorder = BadRowRecorder(job, lambda _: None, False)
-        self._processor = RowProcessor(self._scheduler, pool, job, start, indexes, recorder)
+        recorder = BadRowRecorder(job, lambda _: None)
+        self._processor = RowProcessor(
+            self._scheduler, pool, settings, start, recorder, self._send_event
+        )
         self.sequencer = self._scheduler.sequencer
 
     def matches_samples(self, samples: Mapping[str, list[RowOutcome]]) -> bool:

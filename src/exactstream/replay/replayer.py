@@ -3,7 +3,7 @@
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from operator import attrgetter
 
 import msgspec
@@ -12,6 +12,7 @@ from exactstream.checkpoint.bad_rows import iterate_segments
 from exactstream.checkpoint.branch_selection import BranchSelector
 from exactstream.checkpoint.exclusions import read_exclusions
 from exactstream.checkpoint.history import CheckpointHistory
+from exactstream.checkpoint.listed_errors import find_listed_error_types
 from exactstream.checkpoint.log import read_records
 from exactstream.checkpoint.manifest import read_manifest, read_settings_changes
 from exactstream.checkpoint.records import CheckpointEntry, Skip, find_fork_record
@@ -40,9 +41,13 @@ class StepReplayer:
     """Replays the history that leads to the latest checkpoint in `store`.
 
     Later steps are those of the run `run_number`, or else of the last run that reached them.
+    `bad_row_errors` has qualified names, which add to the exception types that the job accepts.
     """
 
-    def __init__(self, store: Store, run_number: int | None = None) -> None:
+    def __init__(
+        self, store: Store, run_number: int | None = None, bad_row_errors: Sequence[str] = ()
+    ) -> None:
+        self._bad_row_errors = bad_row_errors
         self._run_number = run_number
         self._store = store
         self._skip_store = SkipStore(store)
@@ -91,6 +96,11 @@ class StepReplayer:
                 steps = steps[len(omitted_steps) :]
                 continue
             stop_step = min([interval.steps.stop, *(skip.start for skip in skips)])
+            if reads_data and transform_pool:
+                start = msgspec.structs.replace(
+                    interval.start, listed_error_types=self._error_types
+                )
+                interval = interval._replace(start=start)
             replay = IntervalReplay(interval, builds, range(steps.start, stop_step))
             if reads_data:
                 bad_rows = list(iterate_segments(self._store, interval.entries))
@@ -105,6 +115,11 @@ class StepReplayer:
                 locate_items(step.items, builds)
                 yield step
             steps = steps[len(found) :]
+
+    @cached_property
+    def _error_types(self) -> tuple[str, ...]:
+        state = read_manifest(self._store, self._retained[-1]).state
+        return (*find_listed_error_types(self._store, state), *self._bad_row_errors)
 
     def _read_omitted_steps(
         self, skips: list[Skip], steps: range, interval: Interval, indexes: Mapping[str, Index]

@@ -96,6 +96,7 @@ class LoaderResources:
                 options.prefetch,
                 caller is not None,
                 options.lists_as_numpy,
+                topology.replica_count,
             )
             self.collator = Collator(collate) if collate else None
             self.close = cleanup.pop_all().close

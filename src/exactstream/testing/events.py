@@ -59,6 +59,7 @@ class LoggedSettings(msgspec.Struct, frozen=True, kw_only=True):
     transform_version: str | None = None
     # If any size is elastic: each first step, with its target and its `multiple_of` or None.
     batch_size_targets: tuple[tuple[int, int, int | None], ...] = ()
+    bad_row_errors: tuple[str, ...] = ()
 
     def get_batch_size(self, step: int) -> int:
         sizes = (size for first_step, size in self.batch_size_changes if first_step <= step)

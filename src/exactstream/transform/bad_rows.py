@@ -5,15 +5,13 @@ import re
 from collections import Counter
 from collections.abc import Callable
 
-from exactstream.order.events import AuditEvent, CauseReport, RowContent
+from exactstream.order.events import AuditEvent, FailureVerdict, ListedErrorType
 from exactstream.order.state import BadRow, JobSettings
-from exactstream.reading.source_rows import SourceRow, encode_content
 from exactstream.transform.failure_rate import SurgeDetector
 from exactstream.transform.failures import Failure
 
 _MAX_MESSAGE_LENGTH = 500
 _MAX_TRACEBACK_LENGTH = 4000
-_MAX_CAUSE_COUNT = 256  # Further causes are grouped by exception type.
 _MEMORY_ADDRESS = re.compile(r" at 0x[0-9a-f]+>")  # In a default repr; it differs between runs.
 _HIGH_BAD_FRACTION = 0.1
 _MIN_SAMPLE_COUNT = 10_000
@@ -26,7 +24,7 @@ def shorten_message(message: str) -> str:
     return _MEMORY_ADDRESS.sub(">", message)[:_MAX_MESSAGE_LENGTH]
 
 
-def _describe_failure(row: BadRow, failure: Failure) -> str:
+def describe_failure(row: BadRow, failure: Failure) -> str:
     return (
         f"row {row.row_index} of {row.path!r} (row ID {row.row_id}) failed in {row.stage} with "
         f"{row.error_type}: {row.message!r}\n{failure.traceback[-_MAX_TRACEBACK_LENGTH:]}"
@@ -36,39 +34,42 @@ def _describe_failure(row: BadRow, failure: Failure) -> str:
 class BadRowRecorder:
     """Receives each bad row of a worker, on the prefetch thread."""
 
-    def __init__(
-        self, settings: JobSettings, send_event: Callable[[AuditEvent], None], lists_as_numpy: bool
-    ) -> None:
+    def __init__(self, settings: JobSettings, send_event: Callable[[AuditEvent], None]) -> None:
         self._send_event = send_event
-        self._lists_as_numpy = lists_as_numpy
         self._detectors = {s.name: SurgeDetector(settings, s.row_count) for s in settings.sources}
         self._has_warned = False
         self._type_counts: Counter[tuple[str, str, str]] = Counter()
         self._type_examples: dict[tuple[str, str, str], str] = {}
-        self._cause_counts: Counter[tuple[str, str]] = Counter()
+        self._listed_types: set[str] = set()
+        self._recovered_causes: set[str] = set()
 
     def record_row(self, row: BadRow, failure: Failure, row_number: int) -> None:
         """Count `row`, which is the `row_number`-th of its source that this worker evaluated."""
         key = (row.source, row.stage, row.error_type)
         if key not in self._type_examples:
-            example = self._type_examples[key] = _describe_failure(row, failure)
+            example = self._type_examples[key] = describe_failure(row, failure)
             first_line = example.partition("\n")[0]
             logger.warning("Skipping a bad row, the first with this cause: %s", first_line)
         self._type_counts[key] += 1
+        if failure.type_names and failure.type_names[0] not in self._listed_types:
+            self._listed_types.add(failure.type_names[0])
+            self._send_event(ListedErrorType(failure.type_names[0]))
         detector = self._detectors[row.source]
         if surge := detector.add_bad_row(row_number, row.epoch, row.row_id, row.source):
             self._send_event(surge)
 
-    def report_cause(self, row: BadRow, failure: Failure, source_row: SourceRow) -> None:
-        """Have a second worker confirm the 1st, 2nd, 4th, ... row of each transform failure."""
-        key = (row.source, failure.cause)
-        if key not in self._cause_counts and len(self._cause_counts) >= _MAX_CAUSE_COUNT:
-            key = (row.source, row.error_type)
-        self._cause_counts[key] += 1
-        if self._cause_counts[key].bit_count() == 1:
-            content = RowContent(encode_content([source_row]), self._lists_as_numpy)
-            description = _describe_failure(row, failure)
-            self._send_event(CauseReport(row.source, row.epoch, row.row_id, content, description))
+    def record_recovery(self, verdict: FailureVerdict, failure: Failure) -> None:
+        """Warn once per cause about a row that is delivered because another worker accepted it."""
+        if failure.cause not in self._recovered_causes:
+            self._recovered_causes.add(failure.cause)
+            logger.warning(
+                "A row failed repeatedly on %s with %s: %r. It succeeded on %s and in a retry, and "
+                "is delivered",
+                verdict.reporter_name,
+                failure.error_type,
+                shorten_message(failure.message),
+                verdict.verifier_name,
+            )
 
     def check_bad_fraction(self, row_count: int) -> None:
         bad_row_count = self._type_counts.total()

@@ -8,7 +8,7 @@ import logging
 import math
 import time
 from collections import Counter, deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from itertools import chain, cycle, islice
 from typing import Any, NamedTuple
@@ -27,7 +27,7 @@ from exactstream.transform.failures import (
     FILTERED,
     Failure,
     FailureKind,
-    reclassify_quotation,
+    describe_remedy,
 )
 
 _FIRST_RETRY_SECONDS = 0.1
@@ -80,6 +80,7 @@ class FailureClassifier:
         saved_sample: Iterable[RowOutcome],
         *,
         checks_images: bool,
+        accepted_errors: Collection[str] = (),
     ) -> None:
         """`saved_sample` provides a known-good row from before the resume."""
         self.first_accepted_id: Future[int] = Future()
@@ -88,6 +89,7 @@ class FailureClassifier:
         self._source_name = source_name
         self._index = index
         self._checks_images = checks_images
+        self._accepted_errors = accepted_errors
         self._saved_good_row_ids = [
             o.row_id for o in saved_sample if not (o.error_type or o.is_filtered)
         ]
@@ -109,7 +111,7 @@ class FailureClassifier:
     def transform_rows(self, rows: Sequence[SourceRow]) -> TransformResult:
         """Call the transform once per row, in order, in a single thread or process."""
         values, failures = self.pool.run_task(self._create_task(rows))
-        return values, {i: _check_quotation(failure, rows[i]) for i, failure in failures.items()}
+        return values, {i: f.apply_declarations(self._accepted_errors) for i, f in failures.items()}
 
     def _create_task(self, rows: Sequence[SourceRow]) -> TransformTask:
         contexts = None
@@ -139,10 +141,11 @@ class FailureClassifier:
         `nearby_rows` cost no read. They are tried first if there is no known-good row yet.
 
         Raises:
-            TransformError: An environment error or a known-good row's failure outlasts all retries.
+            TransformError: A failure that makes no row bad, or one of a known-good row, outlasts
+                all retries.
             TooManyBadRowsError: The transform accepts no row of the source.
         """
-        failure = _check_quotation(failure, row)
+        failure = failure.apply_declarations(self._accepted_errors)
         retry_count = attempt_count = confirmed_count = 0
         row_failures = [failure]
         # Skip the first delay: the fault may have ended while an earlier row was retried.
@@ -185,6 +188,20 @@ class FailureClassifier:
         self._attempt_counts.setdefault(failure.cause, 1)
         return RowResult(None, failure)
 
+    def retry_accepted_rows(self, rows: Sequence[SourceRow]) -> dict[SourceRow, RowResult]:
+        """Transform rows that another worker accepts. Return those that succeed in the retries."""
+        results: dict[SourceRow, RowResult] = {}
+        for retry_count in range(self.pool.options.retry_count + 1):
+            if not (remaining_rows := [row for row in rows if row not in results]):
+                break
+            if retry_count:
+                _sleep_before_retry(retry_count - 1)
+            values, failures = self.transform_rows(remaining_rows)
+            for offset, row in enumerate(remaining_rows):
+                if failures.get(offset, FILTERED) == FILTERED:
+                    results[row] = RowResult(values[offset], failures.get(offset))
+        return results
+
     def find_good_row(
         self, epoch: int, may_be_filtered: bool, nearby_rows: Iterable[SourceRow] = ()
     ) -> SourceRow:
@@ -195,6 +212,7 @@ class FailureClassifier:
         saved_rows = read_rows(self._index, self._saved_good_row_ids, self._saved_epoch)
         failed_rows: deque[SourceRow] = deque(maxlen=_MAX_GOOD_ROW_COUNT)
         selection, example, warning_count = self._index.selection, "", _FIRST_WARNING_COUNT
+        undeclared: tuple[SourceRow, Failure] | None = None
         test = RangeTest(
             selection.stored_candidates.row_count,
             self._settings.get_bad_row_limit(selection.rows.row_count),
@@ -212,6 +230,8 @@ class FailureClassifier:
                     return row
                 if failure == FILTERED:
                     continue
+                if failure.kind is FailureKind.UNDECLARED:  # Its remedy is more specific.
+                    undeclared = undeclared or (row, failure)
                 test.bad_row_count += rows is not nearby_rows
                 example = example or f"{row.describe_location()}:\n{failure.traceback}"
                 if (may_be_filtered or not failure.is_in_filter) and failure_count < 2:
@@ -226,6 +246,8 @@ class FailureClassifier:
             _sleep_before_retry(retry_count)
             if failed_rows and (good_row := self._poll_rows(failed_rows)):
                 return good_row
+        if undeclared:
+            self._check_retryable(*undeclared, self.pool.options.retry_count)
         raise TooManyBadRowsError(
             f"the transform failed on every row that was tried, across all of source "
             f"{self._source_name!r}. Fix the transform or its host. The first was {example}"
@@ -273,18 +295,11 @@ class FailureClassifier:
         return None
 
     def _check_retryable(self, row: SourceRow, failure: Failure, retry_count: int) -> None:
-        if failure.needs_main_thread:
-            raise TransformError(
-                f"the transform needs the main thread at {row.describe_location()}. Set "
-                "TransformOptions(process_count=2), whose processes call it there, or replace "
-                f"its use of signal or asyncio.get_event_loop.\n{failure.traceback}"
-            )
-        if failure.kind is FailureKind.EXIT or retry_count >= self.pool.options.retry_count:
+        is_final = failure.needs_main_thread or failure.kind is FailureKind.EXIT
+        if is_final or retry_count >= self.pool.options.retry_count:
             raise TransformError(
                 f"the transform raised {failure.error_type} at {row.describe_location()} on "
-                f"attempt {retry_count + 1}. It is, or was caused by, an environment error such as "
-                "MemoryError or a failed request, which never makes a row bad. To skip the row, "
-                f"use `raise ValueError(...) from None`.\n{failure.traceback}"
+                f"attempt {retry_count + 1}. {describe_remedy(failure)}.\n{failure.traceback}"
             )
 
 
@@ -293,10 +308,6 @@ def _select_main_failure(failures: list[Failure]) -> Failure:
     candidates = [failure for failure in reversed(failures) if failure.kind is FailureKind.BAD_ROW]
     cause_counts = Counter(failure.cause for failure in candidates)
     return max(candidates, key=lambda failure: cause_counts[failure.cause])
-
-
-def _check_quotation(failure: Failure, row: SourceRow) -> Failure:
-    return reclassify_quotation(failure, row.copy_row()) if failure.memory_text else failure
 
 
 def _sleep_before_retry(retry_count: int) -> None:

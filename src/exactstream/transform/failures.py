@@ -1,40 +1,50 @@
-"""Classifies the exceptions of a transform. This also runs in child processes."""
+"""Which exceptions of a transform can make a row bad. This also runs in child processes.
 
-import dis
-import errno
-import os
-import re
+Classes are identified by name, because they need not be imported, or importable, in every process.
+See journal/bad-row-contract.md.
+"""
+
 import traceback
+from collections.abc import Collection, Iterable
 from enum import Enum
 from itertools import islice
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
-from exactstream.errors import format_message, redact_secrets
+from exactstream.errors import ConfigurationError, format_message, redact_secrets
 from exactstream.memory_errors import find_memory_phrase
-from exactstream.transform.data_errors import is_data_error, is_truncated_media_error
-from exactstream.transform.program_code import find_program_module
-from exactstream.transform.request_errors import is_request_error
-from exactstream.transform.service_errors import find_system_error_phrase, is_service_error
 
-# Libraries such as httpx and PyTorch derive these from neither OSError nor MemoryError.
-_ENVIRONMENT_CLASS_NAME = re.compile(
-    "Timeout|TimedOut|^Cancelled(Error)?$|OutOfMemory|ConnectionError|NetworkError"
-)
-# Their subclasses of OSError report a system call or a request, even without an errno.
-_IO_PACKAGES = {"builtins", "exactstream", "requests", "socket", "ssl", "urllib"}
-# Of `signal` and `asyncio`. Only the processes of a pool call the transform in their main thread.
-_MAIN_THREAD_PHRASE = re.compile(
-    r"(signal|set_wakeup_fd) only works in main thread|There is no current event loop in thread"
-)
-_QUEUE_STATE_NAMES = {"Empty", "Full", "QueueEmpty", "QueueFull"}
+# These sets hold a top-level package and a class name. Subclasses count.
+_DATA_TYPES = {
+    *("builtins.ValueError", "builtins.KeyError", "builtins.IndexError", "builtins.TypeError"),
+    *("builtins.ArithmeticError", "builtins.AssertionError"),
+    *("struct.error", "zlib.error", "zipfile.BadZipFile", "xml.ParseError"),
+}
+_FAULT_TYPES = {
+    *("builtins.MemoryError", "builtins.ImportError", "torch.OutOfMemoryError"),
+    *("subprocess.TimeoutExpired", "multiprocessing.TimeoutError", "exactstream.StorageError"),
+    *("_queue.Empty", "queue.Empty", "queue.Full"),  # The timeouts of a queue.
+}
+_SYSTEM_ERROR_TYPES = tuple(t for t in OSError.__subclasses__() if t.__module__ == "builtins")
+# Only a subclass of these can be declared, such as one for a deleted key.
+_IO_BASE_TYPES = {
+    *("builtins.OSError", "http.HTTPException", "urllib.URLError", "urllib3.HTTPError"),
+    *("requests.RequestException", "httpx.HTTPError", "aiohttp.ClientError", "grpc.RpcError"),
+    *("botocore.BotoCoreError", "botocore.ClientError", "azure.AzureError"),
+    *("google.GoogleAPIError", "httpx2.HTTPError"),
+}
+# They report invalid data with general classes, such as OSError, EOFError and SyntaxError.
+_DECODER_PACKAGES = {"PIL", "gzip", "bz2", "lzma", "_compression", "compression"}
+# They report a failed allocation with the class of their data errors.
+_MEMORY_MESSAGE_PACKAGES = {"PIL", "orjson", "xml"}
+_MAIN_THREAD_MODULES = {"signal", "asyncio.events"}
 _EXIT_TYPES = (SystemExit, KeyboardInterrupt, GeneratorExit)
-_VALUE_ERROR_TYPES = (ValueError, KeyError, TypeError, AssertionError)
 _MAX_CHAIN_LENGTH = 64
 _MAX_CAUSE_FRAME_COUNT = 8
 
 
 class FailureKind(Enum):
-    BAD_ROW = "bad row"  # The row is bad if `FailureClassifier` can repeat the failure.
+    BAD_ROW = "bad row"  # The row is bad if the failure repeats, also on another worker.
+    UNDECLARED = "undeclared"  # Like ENVIRONMENT, unless the job accepts one of its `type_names`.
     ENVIRONMENT = "environment"  # The row may succeed on another attempt, and is never bad.
     BATCH = "batch"  # Some row of the same call failed.
     EXIT = "exit"  # `SystemExit` or another exception that asks the program to stop.
@@ -48,29 +58,92 @@ class Failure(NamedTuple):
     error_type: str = ""
     message: str = ""
     traceback: str = ""
-    cause: str = ""  # The exception types and the instructions that raised them.
-    memory_text: str = ""  # Set if only this part of a message makes the kind ENVIRONMENT.
+    cause: str = ""  # The exception types and the lines that raised them.
+    type_names: tuple[str, ...] = ()  # Of its class and bases, if it needs a declaration.
     is_in_filter: bool = False
     needs_main_thread: bool = False
+
+    def apply_declarations(self, accepted_names: Collection[str]) -> "Failure":
+        """Return this failure as BAD_ROW if `accepted_names` includes its type.
+
+        They are results of `get_qualified_name`, or the `error_type` of an earlier release.
+        """
+        if self.kind is FailureKind.UNDECLARED and any(
+            name in accepted_names for name in (self.error_type, *self.type_names)
+        ):
+            return self._replace(kind=FailureKind.BAD_ROW)
+        return self
 
 
 FILTERED = Failure(FailureKind.FILTERED)
 
 
+def get_qualified_name(error_type: type) -> str:
+    module_name = "__main__" if error_type.__module__ == "__mp_main__" else error_type.__module__
+    return f"{module_name}.{error_type.__qualname__}"
+
+
+def describe_error_types(error_types: object) -> tuple[str, ...]:
+    """Return the sorted qualified names for the argument `bad_row_errors`."""
+    if isinstance(error_types, str | bytes) or not isinstance(error_types, Iterable):
+        error_types = [error_types]
+    names = set()
+    for value in error_types:
+        if isinstance(value, type) and issubclass(value, BaseException):
+            names.add(get_qualified_name(value))
+        elif isinstance(value, str) and "." in value.strip(".") and value.isprintable():
+            names.add(value)
+        else:
+            raise ConfigurationError(
+                "bad_row_errors must hold exception classes, or their qualified names such as "
+                f"'pyo3_runtime.PanicException', got {value!r}"
+            )
+    return tuple(sorted(names))
+
+
 def classify_error(error: BaseException) -> Failure:
     """Describe an exception of the transform, without its traceback."""
-    chain, kind, memory_text = _list_chained_errors(error), FailureKind.BAD_ROW, ""
-    if _is_exit(error):
-        kind = FailureKind.EXIT
-    elif any(map(_has_environment_type, chain)) or (memory_text := _find_memory_text(chain)):
-        kind = FailureKind.ENVIRONMENT
+    chain = _list_chained_errors(error)
     cause = " from ".join(map(_describe_origin, chain[:4]))
-    failure = Failure(kind, type(error).__name__, format_message(error), "", cause, memory_text)
-    return failure._replace(needs_main_thread=any(map(_needs_main_thread, chain)))
+    failure = Failure(
+        FailureKind.ENVIRONMENT, type(error).__name__, format_message(error), "", cause
+    )
+    if _is_exit(error):
+        return failure._replace(kind=FailureKind.EXIT)
+    if _get_origin_module(error) in _MAIN_THREAD_MODULES:
+        return failure._replace(needs_main_thread=True)
+    if any(map(_is_fault, chain)) or any(map(_is_io_error, chain[1:])):
+        return failure
+    if _is_data_error(error):
+        return failure._replace(kind=FailureKind.BAD_ROW)
+    if type_names := tuple(map(get_qualified_name, _list_declarable_types(error))):
+        return failure._replace(kind=FailureKind.UNDECLARED, type_names=type_names)
+    return failure
 
 
 def describe_decode_error(error: Exception) -> Failure:
     return Failure(FailureKind.BAD_ROW, type(error).__name__, format_message(error))
+
+
+def describe_remedy(failure: Failure) -> str:
+    """Explain why an exception does not make its row bad, and how it can."""
+    if failure.kind is FailureKind.UNDECLARED:
+        name = failure.type_names[0]
+        return (
+            f"{name} is not a declared error of the data, so the row is not skipped. If only a "
+            f"row's content can cause it, add that class or {name!r} to Loader(bad_row_errors=...) "
+            "or --bad-row-error, or raise exactstream.errors.BadRowError instead"
+        )
+    if failure.needs_main_thread:
+        return (
+            "It needs the main thread. Set TransformOptions(process_count=2), whose processes call "
+            "the transform there, or replace its use of signal or asyncio.get_event_loop"
+        )
+    return (
+        "It is, or was caused by, an environment error such as MemoryError, a timeout or failed "
+        "I/O, which never makes a row bad, even with bad_row_errors. To skip the row, use "
+        "`raise exactstream.errors.BadRowError(...) from None`"
+    )
 
 
 def format_traceback(error: BaseException) -> str:
@@ -78,73 +151,16 @@ def format_traceback(error: BaseException) -> str:
     return redact_secrets(text.encode(errors="backslashreplace").decode())
 
 
-def reclassify_quotation(failure: Failure, row: Any) -> Failure:
-    """Return `failure` as BAD_ROW if its `memory_text` is quoted from the unmodified `row`."""
-    values = [row] if failure.memory_text else []
-    while values:
-        value = values.pop()
-        if isinstance(value, dict):
-            values += value.items()
-        elif isinstance(value, list | tuple):
-            values += value
-        elif isinstance(value, bytes):
-            values.append(value.decode(errors="replace"))
-        elif isinstance(value, str) and failure.memory_text.lower() in value.lower():
-            return failure._replace(kind=FailureKind.BAD_ROW, memory_text="")
-    return failure
-
-
 def _list_chained_errors(error: BaseException) -> list[BaseException]:
-    """Return `error` and the exceptions that its traceback would show, except for handled ones."""
+    """Return `error` and the exceptions that its traceback would show."""
     chain = [error]
     for current in islice(chain, _MAX_CHAIN_LENGTH):
         cause = current.__cause__ if current.__suppress_context__ else current.__context__
-        if cause is not None and not _has_selected_fallback(cause, current):
+        if cause is not None:
             chain.append(cause)
         if isinstance(current, BaseExceptionGroup):
             chain += current.exceptions
     return chain
-
-
-def _needs_main_thread(error: BaseException) -> bool:
-    return bool(_MAIN_THREAD_PHRASE.match(format_message(error)))
-
-
-def _has_selected_fallback(context: BaseException, error: BaseException) -> bool:
-    """Return whether `context` is a routine exception whose handler did the work that has failed.
-
-    A handler that has a `raise` statement of its own converts the exception instead. So does
-    any `raise` statement after a wait that timed out.
-    """
-    is_routine = type(context).__name__ in _QUEUE_STATE_NAMES or _needs_main_thread(context)
-    handler, origin = context.__traceback__, error.__traceback__
-    if not is_routine or error.__cause__ is context or not handler or not origin:
-        return False
-    while origin.tb_next:
-        origin = origin.tb_next
-    is_raise = origin.tb_frame.f_code.co_code[origin.tb_lasti] == dis.opmap["RAISE_VARARGS"]
-    return not (is_raise and (origin.tb_frame is handler.tb_frame or _has_waited(context)))
-
-
-def _has_waited(error: BaseException) -> bool:
-    """Return whether a queue raised `error` because a timeout passed."""
-    entry = error.__traceback__
-    assert entry
-    while entry.tb_next:
-        entry = entry.tb_next
-    frame = entry.tb_frame
-    code = frame.f_code
-    if frame.f_globals.get("__name__") in ("queue", "multiprocessing.queues"):
-        return bool(frame.f_locals.get("block") and frame.f_locals.get("timeout"))
-    # `SimpleQueue.get` has no frame, so this is its caller's.
-    instructions = (i for i in dis.get_instructions(code) if i.offset < entry.tb_lasti)
-    loaded = [i.argval for i in instructions if "LOAD" in i.opname and type(i.argval) is not tuple]
-    is_polling = (
-        loaded[-1:] == [0]
-        or "get_nowait" in code.co_names
-        or any(c is False for c in code.co_consts)
-    )
-    return type(error).__name__ == "Empty" and "get" in code.co_names and not is_polling
 
 
 def _is_exit(error: BaseException) -> bool:
@@ -154,55 +170,57 @@ def _is_exit(error: BaseException) -> bool:
     return isinstance(error, _EXIT_TYPES)
 
 
-def _has_environment_type(error: BaseException) -> bool:
-    if is_data_error(error):
-        return False
-    bases, message = type(error).__mro__, format_message(error)
-    if isinstance(error, OSError):
-        subclasses = [base for base in bases if issubclass(base, OSError) and base is not OSError]
-        packages = {base.__module__.partition(".")[0] for base in subclasses}
-        if isinstance(error.errno, int) or packages & _IO_PACKAGES:
-            return True
-    return (
-        isinstance(error, MemoryError | ImportError)
-        or any(_ENVIRONMENT_CLASS_NAME.search(base.__name__) for base in bases)
-        or is_request_error(error, message)
-        or is_service_error(error)
-        or _needs_main_thread(error)
-    )
+def _get_package(module_name: object) -> str:
+    return str(module_name).partition(".")[0]
 
 
-def _find_memory_text(chain: list[BaseException]) -> str:
-    """Return the text that a row must contain for a fault's message to be a quotation."""
-    error = chain[0]
-    if type(error) is ValueError and error.__suppress_context__ and len(chain) == 1:
-        return ""  # `raise ValueError(...) from None` skips the row, whatever the message.
-    messages = (
-        format_message(part)
-        for part in chain
-        if not (_is_about_value(part) or is_truncated_media_error(part))
-    )
-    phrases = (find_memory_phrase(text) or find_system_error_phrase(text) for text in messages)
-    return next(filter(None, phrases), "")
+def _list_matching_bases(error: BaseException, names: Collection[str]) -> list[type]:
+    bases = type(error).__mro__
+    return [base for base in bases if f"{_get_package(base.__module__)}.{base.__name__}" in names]
 
 
-def _is_about_value(error: BaseException) -> bool:
-    """Return whether the class of `error` reports an invalid value, which its message can quote.
+def _get_origin_module(error: BaseException) -> str:
+    frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__)]
+    return str(frames[-1].f_globals.get("__name__")) if frames else ""
 
-    The row need not hold that value as text: the transform may have decoded or normalized it.
-    """
-    if os.strerror(errno.ENOMEM) in format_message(error):  # For example, a subprocess's output.
-        return False
-    if type(error) in _VALUE_ERROR_TYPES:
+
+def _get_error_package(error: BaseException) -> str:
+    """Return the package that defines the class of `error`, or that has raised a built-in one."""
+    package = _get_package(type(error).__module__)
+    return _get_package(_get_origin_module(error)) if package == "builtins" else package
+
+
+def _is_fault(error: BaseException) -> bool:
+    """Return whether `error` is an I/O, timeout or memory error that no declaration covers."""
+    if isinstance(error, OSError) and (
+        isinstance(error.errno, int) or isinstance(error, _SYSTEM_ERROR_TYPES)
+    ):
         return True
-    module_name = type(error).__module__
-    is_own_class = module_name == "__main__" or find_program_module(module_name, ())
-    return bool(is_own_class) and isinstance(error, _VALUE_ERROR_TYPES)
+    if _get_error_package(error) in _MEMORY_MESSAGE_PACKAGES and find_memory_phrase(
+        format_message(error)
+    ):
+        return True
+    return bool(_list_matching_bases(error, _FAULT_TYPES))
+
+
+def _is_io_error(error: BaseException) -> bool:
+    return bool(_list_matching_bases(error, _IO_BASE_TYPES)) and not _is_data_error(error)
+
+
+def _is_data_error(error: BaseException) -> bool:
+    if _get_error_package(error) in _DECODER_PACKAGES:
+        return True
+    bases = _list_matching_bases(error, _DATA_TYPES)
+    return bool(bases) and not _list_matching_bases(error, _IO_BASE_TYPES)
+
+
+def _list_declarable_types(error: BaseException) -> list[type]:
+    """Return the classes whose declaration covers `error`, starting with its own."""
+    bases, io_bases = type(error).__mro__[:-1], tuple(_list_matching_bases(error, _IO_BASE_TYPES))
+    return [b for b in bases if not io_bases or (issubclass(b, io_bases) and b not in io_bases)]
 
 
 def _describe_origin(error: BaseException) -> str:
-    parts, entry = [type(error).__name__], error.__traceback__
-    while entry and len(parts) <= _MAX_CAUSE_FRAME_COUNT:
-        parts.append(f"{entry.tb_frame.f_code.co_name}:{entry.tb_lasti}")
-        entry = entry.tb_next
-    return " ".join(parts)
+    entries = islice(traceback.walk_tb(error.__traceback__), _MAX_CAUSE_FRAME_COUNT)
+    lines = (f"{frame.f_code.co_name}:{line_number}" for frame, line_number in entries)
+    return " ".join([type(error).__name__, *lines])

@@ -15,15 +15,16 @@ from exactstream.order.events import (
     ProbeReport,
     ProbeRequest,
 )
-from exactstream.order.state import JobSettings, JobState
+from exactstream.order.state import JobSettings, JobState, list_plain_sources
 from exactstream.order.token_rows import convert_token_ids
 from exactstream.reading.source_rows import SourceRow
 from exactstream.transform.digests import compute_value_digest
 from exactstream.transform.failure_classifier import FailureClassifier
 from exactstream.transform.probes import (
     answer_probe,
-    has_usable_content,
     load_probe_rows,
+    needs_read,
+    verify_failures,
 )
 
 
@@ -55,6 +56,7 @@ class ProbeQueue:
         self._submit_read = submit_read
         self._send_event = send_event
         self._probes: list[_PendingProbe] = []
+        self._image_sources = list_plain_sources(job) if state.phase.checks_images else set()
         self._packs_plain_rows = job.packing is not None and not classifiers
         self._stored_digests = {(o.row_id, o.digest) for s in state.samples.values() for o in s}
         for name, classifier in classifiers.items():
@@ -82,12 +84,16 @@ class ProbeQueue:
     def _try_answer(self, probe: _PendingProbe) -> ProbeReport | None:
         request, index = probe.request, self._indexes[probe.request.source]
         load_rows = partial(load_probe_rows, request, index, self._lists_as_numpy)
-        if index.has_high_latency and not has_usable_content(request, self._lists_as_numpy):
+        if index.has_high_latency and needs_read(request, index, self._lists_as_numpy):
             probe.rows = probe.rows or self._submit_read(load_rows)
             if not probe.rows.done():
                 return None
         rows = probe.rows.result() if probe.rows else load_rows()
         classifier = self._classifiers.get(request.source)
+        if request.failed_rows:
+            if classifier:  # A factory can change how images are decoded.
+                classifier.pool.wait_until_loaded()
+            return verify_failures(request, rows, classifier, request.source in self._image_sources)
         compute_digest = self._choose_digest_function(rows)
         return answer_probe(request, rows, classifier, self._lists_as_numpy, compute_digest)
 

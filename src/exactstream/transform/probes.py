@@ -5,11 +5,14 @@ from typing import Any
 
 import numpy as np
 
+from exactstream.formats.images import load_images
+from exactstream.formats.row_table import map_values
 from exactstream.index import Index
 from exactstream.order.events import ProbeReport, ProbeRequest, RowContent
 from exactstream.order.state import RowOutcome
 from exactstream.order.token_fields import TOKEN_FIELD
 from exactstream.reading.source_rows import SourceRow, decode_content, encode_content, read_rows
+from exactstream.transform.confirmation import is_self_contained, load_failed_rows
 from exactstream.transform.digests import compute_value_digest
 from exactstream.transform.failure_classifier import FailureClassifier, RowResult
 from exactstream.transform.failures import FILTERED, FailureKind, describe_decode_error
@@ -23,14 +26,22 @@ _MAX_SAMPLE_BYTES = 16 << 10  # Every worker receives and transforms this much p
 _MAX_EXAMPLE_LENGTH = 4000
 
 
-def has_usable_content(request: ProbeRequest, lists_as_numpy: bool) -> bool:
+def needs_read(request: ProbeRequest, index: Index, lists_as_numpy: bool) -> bool:
+    if request.failed_rows:
+        return not all(is_self_contained(row, index, lists_as_numpy) for row in request.failed_rows)
+    return not _has_usable_content(request, lists_as_numpy)
+
+
+def _has_usable_content(request: ProbeRequest, lists_as_numpy: bool) -> bool:
     """Return whether the request holds the rows as this worker would decode them."""
     return bool(request.content.data) and request.content.lists_as_numpy == lists_as_numpy
 
 
 def load_probe_rows(request: ProbeRequest, index: Index, lists_as_numpy: bool) -> list[SourceRow]:
     """Return the rows of `request`. Any thread may call this, and it may wait for the store."""
-    if has_usable_content(request, lists_as_numpy):
+    if request.failed_rows:
+        return load_failed_rows(request.failed_rows, index, request.epoch, lists_as_numpy)
+    if _has_usable_content(request, lists_as_numpy):
         return decode_content(index, request.row_ids, request.epoch, request.content.data)
     row_ids = request.row_ids
     if request.has_row_numbers:
@@ -67,6 +78,32 @@ def answer_probe(
             example = failure.traceback or f"{failure.error_type}: {failure.message}"
     content = RowContent(encode_content(rows) if request.needs_content else b"", lists_as_numpy)
     return ProbeReport(request.request_id, outcomes, example[-_MAX_EXAMPLE_LENGTH:], content)
+
+
+def verify_failures(
+    request: ProbeRequest,
+    rows: list[SourceRow],
+    classifier: FailureClassifier | None,
+    loads_images: bool,
+) -> ProbeReport:
+    """Evaluate rows that have failed on another worker, which has already repeated its calls.
+
+    `loads_images` says that the source's rows are delivered as decoded, with all their pixels.
+    """
+    error_types = {row: type(row.decode_error).__name__ for row in rows if row.decode_error}
+    decoded_rows = [row for row in rows if not row.decode_error]
+    if loads_images:
+        _, errors = map_values(load_images, (row.copy_row() for row in decoded_rows))
+        error_types |= {decoded_rows[i]: type(error).__name__ for i, error in errors.items()}
+    elif classifier and decoded_rows:
+        for offset, first_failure in classifier.transform_rows(decoded_rows)[1].items():
+            row, failure = decoded_rows[offset], first_failure
+            if failure.kind not in (FailureKind.BAD_ROW, FailureKind.FILTERED):
+                failure = classifier.classify_failure(row, failure).failure or FILTERED
+            if failure != FILTERED:
+                error_types[row] = failure.error_type
+    outcomes = [RowOutcome(row.row_id, error_types.get(row), 0) for row in rows]
+    return ProbeReport(request.request_id, outcomes)
 
 
 def choose_sample(index: Index) -> list[SourceRow]:

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from exactstream.errors import ConfigurationError
+from exactstream.errors import ConfigurationError, TransformError, describe_error
 from exactstream.formats.registry import TOKEN_FORMATS
 from exactstream.formats.token_options import TokenFileOptions
 from exactstream.importing import import_transform
@@ -28,7 +28,7 @@ from exactstream.testing.verification.data_files import (
 from exactstream.testing.verification.log_reader import Column
 from exactstream.testing.verification.parallel import map_files
 from exactstream.transform.failure_classifier import create_row_context
-from exactstream.transform.failures import FailureKind, classify_error, reclassify_quotation
+from exactstream.transform.failures import FailureKind, classify_error, describe_remedy
 
 GOOD_ROW = 0
 FAILED_STAGE_CODES = {"decode": 1, "transform": 2}
@@ -163,15 +163,17 @@ class _ExpectedRowBuilder:
         """Return the row's stage code, digest and unit count."""
         if row is None:
             return FAILED_STAGE_CODES["decode"], 0, 0
-        fields = dict(row)  # The transform may remove some from `row`.
         try:
             if self._filter and not self._filter(row):
                 return FILTERED_ROW, 0, 0
             value = self._call_transform(self._transform, row, row_id) if self._transform else row
             tokens = self._convert_tokens(value) if self._settings.sequence_length else None
         except Exception as error:
-            if reclassify_quotation(classify_error(error), fields).kind is not FailureKind.BAD_ROW:
-                raise
+            failure = classify_error(error).apply_declarations(self._settings.bad_row_errors)
+            if failure.kind is not FailureKind.BAD_ROW:
+                raise TransformError(
+                    f"the transform raised {describe_error(error)}. {describe_remedy(failure)}"
+                ) from error
             return FAILED_STAGE_CODES["transform"], 0, 0
         if tokens is None:
             return GOOD_ROW, compute_row_digest(value), 1

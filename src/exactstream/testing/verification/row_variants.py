@@ -43,6 +43,7 @@ class RowVariants:
         data: Mapping[str, DataFiles],
         function_names: Sequence[str | None],
         process_count: int,
+        bad_row_errors: Sequence[str] = (),
     ) -> None:
         names = {source.name for run in runs for source in run.settings.sources}
         if names - data.keys():
@@ -53,6 +54,8 @@ class RowVariants:
         self._data = {name: _add_excluded_paths(data, name, runs) for name in names}
         self._function_names = {None, *function_names}
         self._process_count = process_count
+        logged_errors = (name for run in runs for name in run.settings.bad_row_errors)
+        self._bad_row_errors = (*bad_row_errors, *logged_errors)
         # The loader requires equal results from all runs with one transform_version.
         last_settings = {_get_result_key(run.settings): run.settings for run in runs}
         self._list_locations = {  # A compiled list may have moved.
@@ -92,6 +95,7 @@ class RowVariants:
                     f"{option} mismatch: a run has {name!r} for source {source.name!r}; pass "
                     f"{option} once for each function that the runs had"
                 )
+        settings = msgspec.structs.replace(settings, bad_row_errors=self._bad_row_errors)
         return read_expected_rows(self._data[source.name], source, settings, self._process_count)
 
     def _select_rows(

@@ -49,6 +49,7 @@ class VerificationOptions:
         transform: The workers' transform, as `module:function`. It must be given although the
             logs name it, because a log file must not be able to choose code to run.
         other_functions: Likewise, the filters and the transforms of sources and earlier versions.
+        bad_row_errors: The qualified names of exceptions that make a row bad, besides the runs'.
         checkpoint_location: Enables the checks of the commit log and of the bad-row list.
         original_locations: For a fork, the checkpoint locations of its original, of that one's
             original and so on.
@@ -59,6 +60,7 @@ class VerificationOptions:
 
     transform: str | None = None
     other_functions: Sequence[str] = ()
+    bad_row_errors: Sequence[str] = ()
     checkpoint_location: Location | None = None
     original_locations: Sequence[Location] = ()
     storage_options: StorageOptions | None = None
@@ -144,7 +146,7 @@ def _read_sources(
             name: files.add_indexed_files(indexed[name].values()) if name in indexed else files
             for name, files in data.items()
         }
-    return RowVariants(runs, data, function_names, options.process_count)
+    return RowVariants(runs, data, function_names, options.process_count, options.bad_row_errors)
 
 
 @dataclass
