@@ -60,6 +60,7 @@ class Case(NamedTuple):
     unit: str = "fragment"  # Or "sequence", or "row" for documents cut to `sequence_length`.
     has_equal_counts: bool = False
     max_tokens: int | None = None
+    has_random_costs: bool = False  # As from a `row_cost` that counts images.
 
 
 def create_step(case: Case, seed: int) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
@@ -75,6 +76,8 @@ def create_step(case: Case, seed: int) -> tuple[np.ndarray, np.ndarray, np.ndarr
         tokens = np.diff(bounds)
         sequences = random.permutation(case.batch_size)[bounds[:-1] // length]
     costs = tokens + ATTENTION_COST * tokens * tokens
+    if case.has_random_costs:
+        costs = 1 + random.poisson(2, len(costs)) + tokens / length
     if case.unit == "sequence":
         costs, sequences = np.bincount(sequences, costs), np.arange(case.batch_size)
         tokens = np.full(case.batch_size, length)
@@ -178,6 +181,10 @@ def list_cases(suite: str) -> Iterator[Case]:
             yield case._replace(
                 name=f"{name} rows", world_size=100, unit="row", has_equal_counts=True
             )
+        for has_equal_counts in (True, False):
+            name = "random costs x 2" + ("" if has_equal_counts else ", any count")
+            case = Case(name, WEB, 4096, 2048, 0, "row", has_equal_counts, 8192, True)
+            yield from (case._replace(world_size=size) for size in (16, 256))
     elif suite == "sizes":
         yield web._replace(
             name="sequences", batch_size=8, world_size=2, unit="sequence", has_equal_counts=True

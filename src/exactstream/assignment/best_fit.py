@@ -20,7 +20,7 @@ _MIN_SAMPLE_RANK_COUNT = 24
 _MAX_GROUP_BIN_COUNT = 4096  # Bounds the sorted list, whose insertions take linear time.
 _MAX_SCANNED_BIN_COUNT = 64
 # The tried excess of the time over its lower bound, in millionths: from 0 to about 100%.
-_SLACKS = [0, *(400 * 13**index // 10**index for index in range(31))]
+_SLACKS = [0, *(500 * 11**index // 10**index for index in range(80))]
 
 
 class _Shape(NamedTuple):
@@ -55,12 +55,12 @@ def fit_items(problem: Problem, level_count: int, max_time: int) -> IntArray | N
     if best_shape is None:
         return None
     best_bins, best_time = None, max_time
-    for time in times[stop : stop + 5 : 2]:  # The sample can be easier than all items.
+    for time in times[stop : stop + 9 : 4]:  # The sample can be easier than all items.
         if (bins := _pack_items(problem, best_shape, time, may_overflow=True)) is not None:
             bins = arrange_bins(problem, bins)
             if (actual_time := problem.compute_time(bins)) < best_time:
                 best_bins, best_time = bins, actual_time
-        if is_near(best_time, time + (time - bound) // 3):
+        if is_near(best_time, time + (time - bound) // 6):
             break
     return best_bins
 

@@ -24,6 +24,7 @@ _MAX_ENUMERATED_SIZE = 12  # Of the items and of the ranks.
 _MANY_ITEMS_PER_BIN = 8  # With fewer, the ranks' totals say little about their microbatches.
 _MAX_ITEMS_PER_FITTED_BIN = 64
 _MAX_BINS_TO_SWAP_AFTER_FIT = 256  # With more, best fit leaves too many bins at their capacity.
+_MAX_SPLIT_COUNT = 3  # The level counts that are tried for one assignment to ranks.
 _LEVELS_PER_TIME = 500  # A further microbatch must save this fraction of the time.
 
 
@@ -191,10 +192,16 @@ class _Search:
         problem = self._problem
         if self._min_level_count == 1 or self._items_per_bin >= _MANY_ITEMS_PER_BIN:
             ranks = improve_bins(problem._replace(max_tokens=None), ranks, self._bound)
-        bins = split_ranks(problem, ranks)
-        if problem.count_levels(bins) > 1:
-            bins = improve_bins(problem, fill_empty_bins(problem, bins), self._bound)
-        self._consider_bins(bins, needs_matching=needs_matching)
+        min_time, level_count = problem.compute_time(ranks), 1
+        for _ in range(_MAX_SPLIT_COUNT):  # Tight microbatches leave no room to balance them.
+            bins, old_score = split_ranks(problem, ranks, level_count), self._score
+            if (level_count := problem.count_levels(bins)) > 1:
+                bins = improve_bins(problem, fill_empty_bins(problem, bins), self._bound)
+            self._consider_bins(bins, needs_matching=needs_matching)
+            level_count += 1 + level_count // 8
+            best_score = min_time + self._charge_levels(level_count)
+            if level_count == 2 or self._score == old_score or 100 * self._score < 102 * best_score:
+                return
 
     def _consider_bins(self, bins: IntArray, *, needs_matching: bool) -> None:
         problem = self._problem

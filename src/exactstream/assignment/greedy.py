@@ -53,10 +53,11 @@ def _place_items(costs: IntArray, loads: IntArray, quotas: IntArray | None) -> I
         keys = [heapreplace(heap, heap[0] + cost) for cost in (costs[::-1] * rank_count).tolist()]
     elif len(costs):
         # Each open slot counts as the cheapest item, so ranks with more slots get cheaper items.
-        first_keys = (loads + quotas * costs[0]) * rank_count + np.arange(rank_count)
+        slot_cost = costs[0] - 1  # Equal items still alternate between the ranks.
+        first_keys = (loads + quotas * slot_cost) * rank_count + np.arange(rank_count)
         heap, slot_counts = first_keys[quotas > 0].tolist(), quotas.tolist()
         heapify(heap)
-        for cost in ((costs[::-1] - costs[0]) * rank_count).tolist():
+        for cost in ((costs[::-1] - slot_cost) * rank_count).tolist():
             slot_counts[rank := heap[0] % rank_count] -= 1
             keys.append(heapreplace(heap, heap[0] + cost) if slot_counts[rank] else heappop(heap))
     return np.array(keys[::-1], np.int64) % rank_count

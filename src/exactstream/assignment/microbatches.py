@@ -12,7 +12,7 @@ from exactstream.order.shuffle import IntArray
 _MAX_SCANNED_BIN_COUNT = 32
 
 
-def split_ranks(problem: Problem, ranks: IntArray) -> IntArray:
+def split_ranks(problem: Problem, ranks: IntArray, min_level_count: int = 1) -> IntArray:
     """Return bins that keep the items on `ranks`, in the fewest levels that best fit finds."""
     world_size, max_tokens = problem.world_size, problem.max_tokens
     most_tokens = int(sum_by_bin(ranks, problem.token_counts, world_size).max())
@@ -23,7 +23,7 @@ def split_ranks(problem: Problem, ranks: IntArray) -> IntArray:
     positions = problem.positions[order].tolist()
     offsets = [0, *np.bincount(ranks)[::-1].cumsum().tolist()]
     parts = [slice(*bounds) for bounds in pairwise(offsets)]
-    level_count, levels = -(-most_tokens // max_tokens), list[int]()
+    level_count, levels = max(min_level_count, -(-most_tokens // max_tokens)), list[int]()
     tight_levels: dict[int, list[int]] = {}  # By the start of a rank's part.
     remaining_parts = iter(parts)
     while part := next(remaining_parts, None):
