@@ -86,9 +86,11 @@ def test_random_histories_are_exact(tmp_path, seed):
     options = generator.choice(["", PACKING]) + generator.choice(["", epoch_option])
     options += generator.choice(["", "", " --drop-last"]) + " --checkpoint-interval 3"
     sizes = generator.choice(["16", "0:6,8:16"])
-    for number, stop_step in enumerate([*sorted(generator.sample(range(3, 20), 4)), 10**6]):
+    original_locations = []
+    for stop_step in [*sorted(generator.sample(range(3, 20), 4)), 10**6]:
         size_option = generator.choice(["elastic", "elastic", "elastic", "global"])
         run_options = f"{options} --{size_option}-batch-size {sizes} --stop-step {stop_step}"
+        run_options += " --no-final-checkpoint" * (stop_step < 20 and generator.random() < 0.5)
         job.run_threads(generator.randint(1, 5), run_options, weights)
         checkpoints = list_checkpoints(location := job.checkpoint_location)
         checkpoint, action = generator.choice(checkpoints), generator.random()
@@ -97,9 +99,10 @@ def test_random_histories_are_exact(tmp_path, seed):
             steps = generator.choice([None, range(start, start + 2), range(start, start + 4)])
             roll_back_to_checkpoint(location, checkpoint.checkpoint_id, skip_steps=steps)
         elif stop_step < 20 and action < 0.6:
-            job.checkpoint_location = tmp_path / f"fork-{number}"
+            original_locations.insert(0, location)
+            job.checkpoint_location = tmp_path / f"fork-{stop_step}"
             fork_checkpoint(location, checkpoints[-1].checkpoint_id, job.checkpoint_location)
-    check_report(job)
+    check_report(job, original_locations=original_locations)
 
 
 def test_demo():

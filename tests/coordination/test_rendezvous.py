@@ -1,10 +1,13 @@
 """How workers find their coordinator, and what that costs the store."""
 
 import asyncio
+import errno
+import os
 import socket
 import sys
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, contextmanager
+from pathlib import Path
 from types import ModuleType
 
 import pytest
@@ -137,6 +140,66 @@ def test_workers_in_a_process_group_make_no_request_for_the_address(start_worker
     """
     workers = [start_worker(program, rank=rank, world_size=2) for rank in range(2)]
     assert [int(worker.stdout.readline()) > 0 for worker in workers] == [True, False]
+
+
+@pytest.mark.parametrize("has_dead_address", [False, True])
+def test_one_worker_per_machine_requests_the_address_and_the_marker(
+    arguments, bucket, has_dead_address, monkeypatch
+):
+    monkeypatch.setattr(lookup_module, "_MARKER_SECONDS", 600)
+    monkeypatch.setattr(lookup_module, "_REPLY_SECONDS", 600)
+    arguments |= {"checkpoint_location": f"{bucket.url}/run", "world_size": 8}
+    with ExitStack() as stack:
+        loaders = [stack.enter_context(closing(Loader(**arguments, rank=r))) for r in range(1, 8)]
+        if has_dead_address:
+            loaders[0]._run._network._rendezvous.in_store._replace(
+                store=stack.enter_context(closing(open_store(arguments["checkpoint_location"])))
+            ).publish_address(Address(("127.0.0.1",), stack.enter_context(bind_port()), "dead", 1))
+            wait_until(lambda: any(lo._run._network._connector._address for lo in loaders))
+        with Loader(**arguments, rank=0):
+            assert [loader.run_number for loader in loaders] == [1] * 7
+            stores = [loader._resources.checkpoint_store for loader in loaders]
+            assert sum(store.statistics.request_count > 0 for store in stores) == 1
+            for loader in loaders:
+                loader.close()
+
+
+@contextmanager
+def bind_port():
+    """Yield a port that refuses connections."""
+    with socket.socket() as unused:
+        unused.bind(("127.0.0.1", 0))
+        yield unused.getsockname()[1]
+
+
+@pytest.mark.parametrize("is_location_new", [False, True])
+def test_poll_invalidates_a_cached_absence_of_the_directory(tmp_path, is_location_new, monkeypatch):
+    """As in nfs(5), a failed lookup stays cached until its parent directory is opened."""
+    absent_paths, get_status, open_path = set(), os.stat, os.open
+
+    def get_cached_status(path, **keywords):
+        parts = (Path(path), *Path(path).parents)
+        absent_paths.update([part for part in parts if not os.access(part, os.F_OK)][-1:])
+        if absent_paths.intersection(parts):
+            raise FileNotFoundError(errno.ENOENT, "cached lookup", path)
+        return get_status(path, **keywords)
+
+    def open_and_revalidate(path, *values, **keywords):
+        descriptor = open_path(path, *values, **keywords)
+        absent_paths.difference_update([p for p in absent_paths if p.parent == Path(path)])
+        return descriptor
+
+    def find_address():
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "stat", get_cached_status)
+            patch.setattr(os, "open", open_and_revalidate)
+            return rendezvous.find_address()
+
+    with closing(open_store(tmp_path / "new/run" if is_location_new else tmp_path)) as store:
+        rendezvous = StoreRendezvous(store, "key")
+        assert find_address() is None
+        rendezvous.publish_address(ADDRESS)
+        assert (find_address() or find_address()) == ADDRESS
 
 
 def test_workers_join_while_another_thread_imports_pytorch(arguments, monkeypatch):

@@ -21,6 +21,7 @@ from exactstream.runtime.corpora import describe_corpora
 from exactstream.runtime.environment import detect_launch_id
 from exactstream.runtime.process_group import find_process_group_rendezvous
 from exactstream.runtime.resources import LoaderResources
+from exactstream.runtime.shared_roots import compute_storage_key
 from exactstream.storage import Store, open_store
 
 # Tells apart the loaders without checkpoints that a worker opens for the same corpus.
@@ -71,7 +72,8 @@ def choose_rendezvous(
             "first, or set LoaderOptions.rendezvous_location"
         )
     in_group = find_process_group_rendezvous(key, min_group_size=worker_count)
-    return Rendezvous(in_store, in_group, in_checkpoints)
+    storage_key = compute_storage_key(options.storage)
+    return Rendezvous(in_store, in_group, in_checkpoints, storage_key=storage_key)
 
 
 def _identify_reader(resources: LoaderResources) -> tuple[str, int]:

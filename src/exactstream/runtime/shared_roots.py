@@ -15,6 +15,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
+import xxhash
 
 from exactstream.index.layout import ROOT_NAME
 from exactstream.ipc.broken_pipes import NO_SIGNAL_FLAG
@@ -52,17 +53,19 @@ def read_shared_roots(
         _call_counts[identity, worker] += 1
         key = os.fsencode(f"roots {identity} {_call_counts[identity, worker]}")
         with suppress(Exception):  # The caller's own read raises the error, if it persists.
-            key += _encode_storage_settings(options)
+            key += compute_storage_key(options).encode()
             if (election := elect_leader(key)).is_leader:
                 return _read_and_serve(election.socket, objects, options, worker)
             return _request_roots(election.socket, worker)
     return [None] * len(locations)
 
 
-def _encode_storage_settings(options: StorageOptions | None) -> bytes:
-    """Another job's equal location is another index if these differ. They include credentials."""
+def compute_storage_key(options: StorageOptions | None) -> str:
+    """In one mount namespace, equal locations have the same objects if their keys are equal."""
     variables = sorted(item for item in os.environ.items() if _LOCATION_VARIABLE.fullmatch(item[0]))
-    return os.fsencode(repr((Path.cwd(), variables, vars(options or StorageOptions()))))
+    directory = Path().stat()  # It may have been deleted, and then has no path.
+    settings = (directory.st_dev, directory.st_ino, variables, vars(options or StorageOptions()))
+    return xxhash.xxh3_128_hexdigest(os.fsencode(repr(settings)))
 
 
 def _request_roots(leader: socket.socket, worker: int) -> list[bytes]:

@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from functools import partial
+from pathlib import PurePath
 from typing import BinaryIO, NamedTuple
 
 from exactstream.errors import StorageError
@@ -180,7 +181,10 @@ class PosixStore(RetryingStore):
         return super().list_snapshot(is_relevant) if files is None else files
 
     def poll_objects(self, prefix: str) -> list[ObjectVersion]:
-        return self._list_directory(prefix, walk_count=1)
+        if not (objects := self._list_directory(prefix, walk_count=1)):
+            with suppress(TransientError):
+                self.watchdog.run_read(partial(_revalidate_parent, self._get_path(prefix)))
+        return objects
 
     def _list_directory(self, prefix: str, *, walk_count: int) -> list[ObjectVersion]:
         prefix = prefix.removesuffix("/")
@@ -471,6 +475,14 @@ def _read_file_range(path: str, start: int, stop: int, expected_size: int | None
     finally:
         os.close(descriptor)
     return b"".join(parts)  # Does not copy a single part.
+
+
+def _revalidate_parent(path: str) -> None:
+    """An NFS client caches that `path` is absent until it opens the deepest existing parent."""
+    for parent in PurePath(path).parents:
+        with suppress(OSError):
+            os.close(os.open(parent, os.O_RDONLY | os.O_DIRECTORY))
+            return
 
 
 def _walk_directory(

@@ -34,7 +34,8 @@ class Connector:
     session. A task of `loop` raises the session's `find_connection_error`.
 
     A copy of a checkpoint location has the original's addresses. A worker that found its address
-    there therefore joins only once it has also found the coordinator's `LocationMarker`.
+    there therefore joins only once it, or its local leader, has also found the coordinator's
+    `LocationMarker`.
     """
 
     def __init__(
@@ -53,6 +54,7 @@ class Connector:
         self._attached_host = ""  # Of the last connection, which may answer after later attempts.
         self._found_addresses: dict[AddressLookup, Address] = {}
         self._marker_store: Store | None = None
+        self._store_lookup: SharedAddressLookup | None = None
         self._verified_tokens: set[str] = set()
         self._lookup_tasks: list[asyncio.Task[None]] = []
         self._connect_task: asyncio.Task[None] | None = None
@@ -68,7 +70,12 @@ class Connector:
             coroutine = self._follow_address(lookup, 0, is_optional=in_store is not None)
             self._lookup_tasks.append(self._start_task(coroutine))
         if in_store:
-            lookup = SharedAddressLookup(in_store, self._worker_count)
+            self._store_lookup = lookup = SharedAddressLookup(
+                in_store,
+                self._worker_count,
+                rendezvous.storage_key,
+                needs_marker=self._marker_store is not None,
+            )
             coroutine = self._follow_address(lookup, _PROCESS_GROUP_SECONDS if in_group else 0)
             self._lookup_tasks.append(self._start_task(coroutine))
 
@@ -104,7 +111,9 @@ class Connector:
                     return
                 if address and not self._session.is_started:
                     self._found_addresses[lookup] = address
-                    if not isinstance(lookup, SharedAddressLookup):  # The process group is no copy.
+                    if isinstance(lookup, SharedAddressLookup):
+                        self._verified_tokens |= lookup.verified_tokens
+                    else:  # The process group is no copy.
                         self._verified_tokens.add(address.token)
                     self.connect_to(max(self._found_addresses.values(), key=lambda a: a.number))
 
@@ -121,6 +130,8 @@ class Connector:
         else:
             self._verified_tokens.add(token)
             self._session.confirm_marker(token)
+            if self._store_lookup:
+                self._store_lookup.add_verified_token(token)
 
     async def _wait_until_unanswered(self) -> None:
         while self._address:

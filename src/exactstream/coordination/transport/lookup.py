@@ -27,7 +27,15 @@ _FOLLOWER_LISTINGS_PER_SECOND = 50  # Of a whole job, while the leaders find no 
 _MIN_FOLLOWER_POLL_SECONDS = 10.0
 # The other connections wait in the backlog. Those that followers abandon can outnumber the workers.
 _MAX_FOLLOWER_CONNECTION_COUNT = 128
-_MAX_TOKEN_BYTES = 1024
+_MAX_REQUEST_BYTES = 1024
+# How long a leader withholds a new address from its followers, while it looks for the marker.
+_MARKER_SECONDS = 3.0
+
+
+class _LeaderReply(msgspec.Struct):
+    address: Address | None
+    has_same_store: bool
+    is_verified: bool  # Whether the leader has found the marker of `address`.
 
 
 class Backoff:
@@ -84,12 +92,27 @@ class SharedAddressLookup(AddressLookup):
 
     A follower that gets no answer in time polls the store itself once, and then asks again.
 
-    The leader may belong to another job, whose equal URL names another server. A follower therefore
-    uses only an address that is in its own store, and polls at long intervals itself.
+    A follower with the leader's `storage_key` has the same store, and so makes no request. Any
+    other leader may belong to another job, whose equal URL names another server. Its follower uses
+    only an address that is in its own store, and polls at long intervals itself.
+
+    Attributes:
+        verified_tokens: The coordinators whose `LocationMarker` is known to be in this store.
     """
 
-    def __init__(self, rendezvous: StoreRendezvous, worker_count: int) -> None:
+    def __init__(
+        self,
+        rendezvous: StoreRendezvous,
+        worker_count: int,
+        storage_key: str = "",
+        *,
+        needs_marker: bool = False,
+    ) -> None:
         super().__init__(rendezvous.find_address, worker_count)
+        self.verified_tokens: set[str] = set()
+        self._storage_key, self._needs_marker = storage_key, needs_marker
+        self._marker_deadlines: dict[str, float] = {}  # By token.
+        self._marker_event = asyncio.Event()
         identity = f"address {rendezvous.store.location} {rendezvous.key} {worker_count}"
         identity += f" {os.getppid()}"  # Workers of one launch have one parent.
         self._rendezvous = rendezvous
@@ -113,8 +136,14 @@ class SharedAddressLookup(AddressLookup):
         self._poll_time = time.monotonic()
         return await super().find_address(known_token)
 
+    def add_verified_token(self, token: str) -> None:
+        self.verified_tokens.add(token)
+        self._marker_event.set()
+        self._marker_event = asyncio.Event()
+
     def close(self) -> None:
         super().close()
+        self._marker_event.set()
         if listener := self._listener:
             self._listener = None
             asyncio.get_running_loop().remove_reader(listener)
@@ -142,15 +171,21 @@ class SharedAddressLookup(AddressLookup):
     async def _ask_leader(self, leader: socket.socket, known_token: str) -> Address | None:
         reader, writer = await asyncio.open_unix_connection(sock=leader)
         with closing(writer):
-            writer.write(f"{known_token}\n".encode())
+            writer.write(msgspec.json.encode((known_token, self._storage_key)))
             async with asyncio.timeout(_REPLY_SECONDS):
-                reply = await reader.readline()
-        address: Address | None = msgspec.json.decode(reply, type=Address | None)
-        if address and address.token != known_token:
-            future = self._thread.submit_task(partial(self._rendezvous.has_address, address))
-            if not await asyncio.wrap_future(future):
+                reply = msgspec.json.decode(await reader.readline(), type=_LeaderReply)
+        if reply.has_same_store:
+            self._poll_time = time.monotonic()
+        if (address := reply.address) and address.token != known_token:
+            has_address = partial(self._rendezvous.has_address, address)
+            if not (
+                reply.has_same_store
+                or await asyncio.wrap_future(self._thread.submit_task(has_address))
+            ):
                 raise FileNotFoundError("the leader's address is not in this worker's store")
             self._address = None  # This worker's own last result may be older.
+        if address and reply.has_same_store and reply.is_verified:
+            self.add_verified_token(address.token)
         return address
 
     async def _answer_worker(self, follower: socket.socket) -> None:
@@ -159,6 +194,23 @@ class SharedAddressLookup(AddressLookup):
         with suppress(Exception):
             check_peer_user(follower)
             follower.setblocking(False)
-            known_token = (await loop.sock_recv(follower, _MAX_TOKEN_BYTES)).decode().strip()
-            address = await super().find_address(known_token)
-            await loop.sock_sendall(follower, msgspec.json.encode(address) + b"\n")
+            request = await loop.sock_recv(follower, _MAX_REQUEST_BYTES)
+            known_token, storage_key = msgspec.json.decode(request, type=tuple[str, str])
+            has_same_store = bool(storage_key) and storage_key == self._storage_key
+            await super().find_address(known_token)
+            if has_same_store and self._needs_marker:
+                await self._wait_for_marker()
+            is_verified = self._address is not None and self._address.token in self.verified_tokens
+            reply = _LeaderReply(self._address, has_same_store, is_verified)
+            await loop.sock_sendall(follower, msgspec.json.encode(reply) + b"\n")
+
+    async def _wait_for_marker(self) -> None:
+        """A dead coordinator's address has no marker, and a newer one can replace it meanwhile."""
+        while self._listener and self._address and self._address.token not in self.verified_tokens:
+            now = time.monotonic()
+            deadline = self._marker_deadlines.setdefault(self._address.token, now + _MARKER_SECONDS)
+            if now >= deadline:
+                return
+            with suppress(TimeoutError):
+                async with asyncio.timeout(deadline - now):
+                    await self._marker_event.wait()

@@ -121,9 +121,11 @@ class Rendezvous(NamedTuple):
         in_process_group: Costs no storage request.
         in_checkpoints: Where later launches look for a live run. Set if the run saves checkpoints.
         supersede: Whether to start without waiting for a live run.
+        storage_key: Equal for the workers of a machine whose equal locations are the same store.
     """
 
     in_store: StoreRendezvous | None = None
     in_process_group: ValueRendezvous | None = None
     in_checkpoints: StoreRendezvous | None = None
     supersede: bool = False
+    storage_key: str = ""
