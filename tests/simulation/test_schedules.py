@@ -90,6 +90,5 @@ def test_accepted_transform_change_in_the_tail_of_whole_documents():
     check_recorded_schedule(1_000_001_707)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row keeps its earlier measurement")
 def test_new_transform_version_is_accepted_after_other_columns_and_a_filter():
     check_recorded_schedule(2_000_502_724)

@@ -212,7 +212,9 @@ class TokenBuffer(ResultBuffer):
             if (key := (sources.item(offset), row_id, stored)) not in checksums:
                 (row,) = tokens.iterate_rows([offset])
                 # With its fields, a shorter row can have the bytes that `stored` covers.
-                is_valid = len(row) + self._separator_length >= part.row_length
+                # A dropped row's `row_length` is its `start`, but that row had a further token.
+                min_length = max(part.row_length, part.start + part.token_offset + 1)
+                is_valid = len(row) + self._separator_length >= min_length
                 is_valid = is_valid and has_token_checksum(row_id, row, stored)
                 # A tail compares this value with `stored`.
                 checksums[key] = stored if is_valid else compute_token_checksum(row_id, row)
