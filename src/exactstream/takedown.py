@@ -10,13 +10,15 @@ from fnmatch import fnmatchcase
 
 from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.redaction import redact_location
+from exactstream.checkpoint.takedowns import get_takedown_name
 from exactstream.errors import ConfigurationError, StorageError
 from exactstream.index.exclusions import sort_row_ids
 from exactstream.index.index_log import add_takedown, end_takedown_on_exit, read_index_log
 from exactstream.index.recovery import open_builds
 from exactstream.index.takedown import erase_content
+from exactstream.index.takedown_record import compute_record_key, encode_record
 from exactstream.index.takedown_scope import OriginalFile, TakedownScope, select_scope
-from exactstream.index.tombstone_list import add_tombstones, write_mirrors
+from exactstream.index.tombstone_list import add_tombstones, read_tombstones, write_mirrors
 from exactstream.order.state import BadRow
 from exactstream.storage import Location, StorageOptions, Store, open_store
 from exactstream.storage.remnants import clean_remnants
@@ -78,7 +80,8 @@ def remove_copies(
         paths: Whole files, as in `excluded_paths`.
         row_ids: Single rows, as in `excluded_row_ids`.
         checkpoint_locations: These lose the rows' bad-row messages, the row caches of checkpoint
-            format 2, and the error messages in the status of failed runs.
+            format 2, and the error messages in the status of failed runs. Their jobs then also
+            refuse the rows in any other index.
         fingerprint: The build to which `row_ids` refer, and to which `paths` are limited. By
             default, `paths` cover the latest build, all that it replaced, and those that failed.
             If several files have had a path, this build's file is erased from every build.
@@ -133,6 +136,11 @@ def remove_copies(
             names, prefixes = erase_content(
                 store, storage_options, scope.tombstones, scope.manifests
             )
+            if builds and checkpoint_stores and (tombstones := read_tombstones(store, state)):
+                record = encode_record(builds[0], tombstones)
+                for checkpoint_store in checkpoint_stores:
+                    name = get_takedown_name(compute_record_key(tombstones))
+                    checkpoint_store.write_object(name, record)
             store_prefixes, redacted_urls = {store: sorted(prefixes)}, []
             for checkpoint_store in checkpoint_stores:
                 urls, store_prefixes[checkpoint_store] = _redact_store(

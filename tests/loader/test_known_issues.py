@@ -12,7 +12,6 @@ from exactstream import (
     TokenFileOptions,
     build_index,
     iterate_bad_rows,
-    remove_copies,
 )
 from exactstream.errors import DataError, TransformError
 from tests.support.loader_jobs import create_corpus
@@ -21,15 +20,6 @@ from tests.support.progress import save_progress
 
 def mark_known_issue(reason, raises=AssertionError):
     return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
-
-
-@mark_known_issue("only previous_index links two index locations")
-def test_new_index_location_keeps_a_takedown(tmp_path):
-    remove_copies(create_corpus(tmp_path, 30, always_copy=True), row_ids=[7])
-    with suppress(DataError):
-        build_index(tmp_path / "data", tmp_path / "other")
-        with Loader(tmp_path / "other", global_batch_size=30) as loader:
-            assert 7 not in next(loader).row_ids
 
 
 @mark_known_issue("only the sample rows reveal an undeclared change of the transform")

@@ -16,6 +16,9 @@ from exactstream.threads import map_requests
 JobExclusions = dict[str, Exclusions]
 """By source name. Those of a build that the source no longer reads are under `get_inactive_key`."""
 
+RecordedRows = dict[str, bytes]
+"""By the index location that has erased them, the encoded IDs of rows in another one's build."""
+
 FindTable = Callable[[str], bytes | None]
 """Takes a fingerprint, and returns that file table if the checkpoint location has it."""
 
@@ -44,12 +47,18 @@ class CorpusFiles(NamedTuple):
         list_edited_paths: Takes the pinned settings. If they have a subset, returns the files whose
             rows may have been in another one in an earlier build.
         check_erased_rows: Takes the pinned settings and the source's exclusions. Raises `DataError`
-            if those leave a row that a takedown has erased.
+            if those leave a row that a takedown has erased. Returns the key of the index location's
+            takedown record, or "" if it has had no takedown.
         table_fingerprint: Of the build that `encode_table` reads. A pinned source has another.
         check_token_headers: Takes a new source's excluded paths. Raises `ConfigurationError` if its
             index takes the header of another file for tokens.
         find_row_id_origin: Takes the pinned settings and a job's exclusions. Returns None if those
             have all plain `excluded_row_ids` for the source's build.
+        encode_takedown_record: Describes the erased rows of the index location.
+        find_recorded_rows: Takes the pinned settings, and other locations' records by URL. Returns
+            their rows in the source's build.
+        check_recorded_rows: Takes the pinned settings, the source's exclusions and that result.
+            Raises `DataError` if the exclusions leave one of its rows.
     """
 
     encode_table: Callable[[], bytes]
@@ -61,10 +70,15 @@ class CorpusFiles(NamedTuple):
         [SourceSettings, JobExclusions, JobExclusions, FindTable], Exclusions
     ]
     list_edited_paths: Callable[[SourceSettings], list[str]] = lambda _: []
-    check_erased_rows: Callable[[SourceSettings, Exclusions | None], None] = lambda *_: None
+    check_erased_rows: Callable[[SourceSettings, Exclusions | None], str] = lambda *_: ""
     table_fingerprint: str | None = None
     check_token_headers: Callable[[Collection[str]], None] = lambda _: None
     find_row_id_origin: Callable[[SourceSettings, JobExclusions, FindTable], RowIdOrigin | None] = (
+        lambda *_: None
+    )
+    encode_takedown_record: Callable[[], bytes] = bytes
+    find_recorded_rows: Callable[[SourceSettings, dict[str, bytes]], RecordedRows] = lambda *_: {}
+    check_recorded_rows: Callable[[SourceSettings, Exclusions | None, RecordedRows], None] = (
         lambda *_: None
     )
 

@@ -104,7 +104,6 @@ def extend_exclusions(
     Raises:
         ConfigurationError: A path or a row ID is not in its source's index, an exclusion cannot be
             converted to a source's build, a source has no row left, or a subset has edited files.
-        DataError: A source does not exclude a row that a takedown has erased.
     """
     exclusions, find_table = dict(recorded), partial(find_file_table, store)
     saved_sources = manifest.settings_changes[-1].settings.sources if manifest else ()
@@ -143,11 +142,6 @@ def extend_exclusions(
                 _check_edited_paths(corpora[name].list_edited_paths(source), exclusions.get(name))
     except ConfigurationError as error:
         raise ConfigurationError(f"source {name!r}: {error}") from None
-    map_requests(
-        lambda source: corpora[source.name].check_erased_rows(source, exclusions.get(source.name)),
-        [source for source in sources if source.is_used and source.name in corpora],
-        is_concurrent=store is None or store.has_high_latency,
-    )
     return replace(settings, sources=tuple(sources)), dict(sorted(exclusions.items()))
 
 

@@ -45,6 +45,7 @@ from exactstream.checkpoint.row_id_check import read_later_builds
 from exactstream.checkpoint.skip_definition import upgrade_skips
 from exactstream.checkpoint.skips import SkipStore, list_saved_skips
 from exactstream.checkpoint.status import STATUS_SECONDS
+from exactstream.checkpoint.takedowns import copy_takedown_records
 from exactstream.errors import CheckpointError, ConfigurationError, StorageError
 from exactstream.storage import Location, MissingLocationError, StorageOptions, Store, open_store
 
@@ -178,6 +179,7 @@ def _update_fork(
     try:
         history = CheckpointHistory(read_records(source))
         exclusions = read_exclusions(source, history.last_record)
+        copy_takedown_records(source, target)
     except MissingLocationError:  # A complete fork does not need its original.
         return None
     except (CheckpointError, StorageError) as error:
@@ -292,6 +294,7 @@ def _copy_checkpoint(
     for name in list_format_2_exclusions(source):
         target.write_object(name, source.read_object(name))
     _copy_file_tables(source, fingerprints, target)
+    copy_takedown_records(source, target)
     entry = replace(
         entry,
         parent_id=None,

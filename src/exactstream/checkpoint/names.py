@@ -10,6 +10,7 @@ REDACTED_PREFIX = "redacted/"  # Precedes a bad-row segment's name in that of it
 SETTINGS_DIRECTORY = "settings"
 FILE_TABLE_DIRECTORY = "corpora"
 EXCLUSION_DIRECTORY = "exclusions"
+TAKEDOWN_DIRECTORY = "takedowns"
 SKIP_DIRECTORY = "skips"
 SKIPPED_ROW_DIRECTORY = "skipped-rows"
 STATUS_DIRECTORY = "status"

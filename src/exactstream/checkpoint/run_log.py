@@ -66,6 +66,11 @@ from exactstream.checkpoint.row_id_check import RowIdCheck
 from exactstream.checkpoint.skip_definition import upgrade_skips
 from exactstream.checkpoint.skip_replay import ReplayResult
 from exactstream.checkpoint.skips import SkipStore
+from exactstream.checkpoint.takedowns import (
+    UnwrittenObjects,
+    check_takedowns,
+    write_takedown_objects,
+)
 from exactstream.errors import (
     CheckpointLocationLostError,
     CheckpointOutcomeUnknownError,
@@ -123,6 +128,7 @@ class RunLog:
         self._retained: RetainedCheckpoints | None = None
         self._hint_number = 0  # The last that this run has written.
         self._has_written_file_tables = False
+        self._takedown_objects: UnwrittenObjects = {}
         self._may_have_unused_manifests = True  # After an earlier run, or any failure in this one.
         self._location_error: CheckpointLocationLostError | None = None
         self._fence_request_error: RunSupersededError | None = None
@@ -191,9 +197,10 @@ class RunLog:
         return self._resumption.create_point()
 
     def write_file_tables(self) -> None:
-        """Store the sources' file tables. If this fails at the start, each commit tries again."""
+        """Store the sources' file tables and takedowns. If this fails, each commit tries again."""
         if not self._has_written_file_tables:
             write_file_tables(self.store, self._run.settings, self._run.corpora)
+            write_takedown_objects(self.store, self._takedown_objects)
             self._has_written_file_tables = True
 
     def delete_row_caches(self) -> None:
@@ -427,11 +434,16 @@ class RunLog:
         settings, self._exclusions = extend_exclusions(
             self.store, self._run.settings, recorded, self._run.corpora
         )
+        self._check_takedowns(settings)
         self._check_row_ids(settings, recorded)
         self._changes = [SettingsChange(0, settings)]
         return ResumePoint(
             None, replace(create_initial_state(settings), exclusions=self._exclusions)
         )
+
+    def _check_takedowns(self, settings: JobSettings) -> None:
+        corpora = self._run.corpora
+        self._takedown_objects = check_takedowns(self.store, settings, self._exclusions, corpora)
 
     def _read_checkpoint_objects(self, entry: CheckpointEntry) -> Manifest:
         manifests: list[Manifest] = []
@@ -467,6 +479,7 @@ class RunLog:
         settings, self._exclusions = extend_exclusions(
             self.store, settings, recorded, self._run.corpora, manifest
         )
+        self._check_takedowns(settings)
         self._check_row_ids(settings, recorded, entry, phase.settings_by_name)
         self._has_exclusions_for_replaced_build = any(
             pinned.fingerprint != source.fingerprint

@@ -3,7 +3,7 @@
 import logging
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cache, partial
 
 from msgspec.structs import replace
@@ -14,12 +14,24 @@ from exactstream.checkpoint.exclusions import get_inactive_key
 from exactstream.checkpoint.names import get_file_table_name
 from exactstream.errors import ConfigurationError, StorageError
 from exactstream.index import Index, describe_corpus_difference
-from exactstream.index.erased_rows import check_erased_rows, select_erased_aliases
+from exactstream.index.erased_rows import (
+    check_erased_rows,
+    check_recorded_rows,
+    read_index_tombstones,
+    select_erased_aliases,
+)
 from exactstream.index.exclusion_transfer import ExclusionTransfer
 from exactstream.index.exclusions import ExclusionRequest
 from exactstream.index.file_table import encode_file_table, read_file_table
 from exactstream.index.overlap import BuildFiles, find_shared_file
+from exactstream.index.takedown_record import (
+    are_nested,
+    compute_record_key,
+    encode_record,
+    find_recorded_rows,
+)
 from exactstream.index.token_header_check import check_token_headers
+from exactstream.index.tombstone_list import Tombstones
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.state import Exclusions, SourceSettings
 from exactstream.runtime.replaced_indexes import pin_source
@@ -47,6 +59,9 @@ def describe_corpora(
             index.fingerprint,
             partial(check_token_headers, index),
             corpus.find_row_id_origin,
+            partial(corpus.encode_takedown_record, index),
+            corpus.find_recorded_rows,
+            corpus.check_recorded_rows,
         )
     return corpora
 
@@ -58,11 +73,6 @@ def _encode_table_with_location(index: Index) -> bytes:
     return encode_file_table(table)
 
 
-def _are_nested(first_location: str, second_location: str) -> bool:
-    outer, inner = sorted([f"{first_location}/", f"{second_location}/"])
-    return inner.startswith(outer)
-
-
 @dataclass
 class _Corpus:
     """One source's view of the job's indexes. `CorpusFiles` describes the public methods."""
@@ -70,6 +80,7 @@ class _Corpus:
     _latest_indexes: Mapping[str, Index]
     _request: ExclusionRequest
     _read_files: Callable[[Index], BuildFiles]
+    _tombstones: Tombstones = field(default_factory=dict)  # As of `check_erased_rows`.
 
     def find_shared_file(
         self, source: SourceSettings, other: SourceSettings, find_table: FindTable
@@ -87,8 +98,25 @@ class _Corpus:
     def list_edited_paths(self, source: SourceSettings) -> list[str]:
         return self._get_build(source).edited_paths
 
-    def check_erased_rows(self, source: SourceSettings, exclusions: Exclusions | None) -> None:
-        check_erased_rows(self._get_build(source).exclude_rows(exclusions))
+    def check_erased_rows(self, source: SourceSettings, exclusions: Exclusions | None) -> str:
+        if source.is_used:
+            self._tombstones = check_erased_rows(self._get_build(source).exclude_rows(exclusions))
+        else:
+            self._tombstones = read_index_tombstones(self._latest_indexes[source.name])
+        return compute_record_key(self._tombstones)
+
+    def encode_takedown_record(self, latest_index: Index) -> bytes:
+        return encode_record(latest_index, self._tombstones)
+
+    def find_recorded_rows(
+        self, source: SourceSettings, records: dict[str, bytes]
+    ) -> dict[str, bytes]:
+        return find_recorded_rows(self._get_build(source), self._tombstones, records)
+
+    def check_recorded_rows(
+        self, source: SourceSettings, exclusions: Exclusions | None, rows: dict[str, bytes]
+    ) -> None:
+        check_recorded_rows(self._get_build(source).exclude_rows(exclusions), rows)
 
     def extend_exclusions(
         self, source: SourceSettings, exclusions: JobExclusions, find_table: FindTable
@@ -226,13 +254,13 @@ class _Corpus:
     def _may_share_files(self, first: Index, second: Index) -> bool:
         """Return False for independent indexes of separate directories, even with equal files."""
         return (
-            _are_nested(first.data_location, second.data_location)
+            are_nested(first.data_location, second.data_location)
             or first.location == second.location
             or any(self._read_files(index).has_previous_index for index in (first, second))
             or (
                 isinstance(first_store := first.data_store, PosixStore)
                 and isinstance(second_store := second.data_store, PosixStore)
-                and _are_nested(first_store.resolve_location(), second_store.resolve_location())
+                and are_nested(first_store.resolve_location(), second_store.resolve_location())
             )
         )
 

@@ -7,6 +7,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from exactstream.checkpoint.exclusions import extend_exclusions
+from exactstream.checkpoint.takedowns import check_takedowns
 from exactstream.coordination.transport.network import start_coordinator_process
 from exactstream.index.exclusions import ExclusionRequest
 from exactstream.ipc.child_process import ChildProcess
@@ -80,9 +81,9 @@ class LoaderResources:
             split_count = choose_split_count(max_batch_size, source_settings, job.packing)
             job = replace(job, sources=source_settings, default_split_count=split_count)
             if checkpoint_location is None:
-                _, exclusions = extend_exclusions(
-                    None, job, {}, describe_corpora(indexes, requests)
-                )
+                corpora = describe_corpora(indexes, requests)
+                _, exclusions = extend_exclusions(None, job, {}, corpora)
+                check_takedowns(None, job, exclusions, corpora)
                 indexes = {n: index.exclude_rows(exclusions.get(n)) for n, index in indexes.items()}
             else:  # Rank 0 resolves the exclusions, and sends them with each worker's assignment.
                 self.checkpoint_store = open_store(checkpoint_location, options.storage)
