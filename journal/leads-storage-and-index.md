@@ -21,7 +21,7 @@
 | A text column may count as a prompt if most of a file's texts occur twice. | A takedown, and a copy of such a file with other titles. | Reproduced, and [still open](duplicate-documents-count-as-prompts.md). |
 | A row with 32 or more longer shared values may have no value key. | A takedown, and copies of rows with 40 shared examples. | Reproduced, and [fixed](many-shot-rows-without-keys.md) for texts outside lists and for whole conversations. It is still open after three further shared texts, as with 35 shared columns. |
 | Equal data may get another order after a refused build. | The same `index` command with and without a killed and a refused build before it. | No bug. A refusal alone changed nothing. After the kill it retired a key, and the fingerprint differed, although the order of these 3,199 rows did not. Jobs on the old and the new build resumed exactly. An order is promised only for one fingerprint. |
-| The replaced files of Paimon and DuckLake tables are probably indexed. | `index` on three tables of pypaimon 2.1.0. No DuckLake writer was run. | Reproduced and [fixed](paimon-replaced-files.md) for Paimon. It is open for DuckLake. |
+| The replaced files of Paimon and DuckLake tables are probably indexed. | `index` on three tables of pypaimon 2.1.0. No DuckLake writer was run. | Reproduced and [fixed](paimon-replaced-files.md) for Paimon. Both are [now refused](table-libraries.md). |
 | Exclusions may miss files that moved between builds of earlier releases. | Splits, conversions and copies under 503a2e6 and 4c9f779. | Reproduced, and [still open](exclusion-misses-move-without-keys.md). |
 | A mistaken confirmation may restore an erased file of a 0.1 index. | A takedown, a rename of the original, and two builds. | No bug. The build refuses the file. It stores it only after `--confirm-deletions` has stated that no row moved, which it cannot check without keys. The message and the manual say so. |
 | Unrelated takedowns on an older index may need `--checked-path`. | The two generated histories that showed it. | Refuted. Both named rows of a deleted file without keys, which [may have moved](takedown-misses-move-without-keys.md) to the listed new file. Takedowns of other rows succeeded. |

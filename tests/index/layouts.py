@@ -176,66 +176,19 @@ def write_spark_stream(corpus):
         corpus.write_file(f"_spark_metadata/{name}", b"v1\n" + encode_rows(entries))
 
 
-def write_delta_commit(corpus, version, actions):
-    corpus.write_file(f"_delta_log/{version:020}.json", encode_rows(actions))
+def create_rows(row_ids):
+    """Return a table in which the even IDs have the partition value `a b`."""
+    rows = [{"id": i, "text": f"row {i}", "lang": "de" if i % 2 else "a b"} for i in row_ids]
+    return pa.Table.from_pylist(rows)
 
 
 def write_delta_table(corpus):
-    """Write a table in which a delete has replaced one file, and return the live file's action."""
-    old_path = corpus.write_shard(f"lang=a%20b/{get_spark_name(0)}", is_expected=False)
-    action = {"add": {"path": quote(corpus.write_shard(f"lang=a%20b/{get_spark_name(1)}"))}}
-    metadata = {"metaData": {"configuration": {}}}
-    write_delta_commit(corpus, 0, [metadata, {"add": {"path": quote(old_path)}}])
-    write_delta_commit(corpus, 1, [action, {"remove": {"path": quote(old_path)}}])
-    return action
+    """Write a table with one partition, in which a delete has replaced the file."""
+    import deltalake
 
-
-def write_delta_table_with_checkpoint(corpus, name=f"{1:020}.checkpoint.parquet"):
-    action = write_delta_table(corpus)
-    corpus.write_file(f"_delta_log/{name}")
-    pq.write_table(pa.Table.from_pylist([action]), corpus.directory / "_delta_log" / name)
-    (corpus.directory / f"_delta_log/{0:020}.json").unlink()
-    write_delta_commit(corpus, 2, [{"add": {"path": corpus.write_shard(get_spark_name(2))}}])
-    corpus.write_file(f"_delta_log/{2:020}.checkpoint.{1:010}.{2:010}.parquet")  # Lacks part 2.
-
-
-def write_delta_table_with_v2_checkpoint(corpus):
-    write_delta_table_with_checkpoint(corpus, "_sidecars/a.parquet")
-    actions = encode_rows([{"sidecar": {"path": "a.parquet"}}])
-    corpus.write_file(f"_delta_log/{1:020}.checkpoint.{create_uuid(0)}.json", actions)
-
-
-def write_iceberg_table(corpus, delete_file_count=0, **fields):
-    paths = [corpus.write_shard(f"data/00000-0-{create_uuid(n)}.parquet") for n in range(2)]
-    summary = {
-        "total-data-files": "2",
-        "total-delete-files": str(delete_file_count),
-        "total-files-size": str(sum((corpus.directory / path).stat().st_size for path in paths)),
-    }
-    metadata = {"current-snapshot-id": 7, "snapshots": [{"snapshot-id": 7, "summary": summary}]}
-    metadata |= fields
-    corpus.write_json(f"metadata/00000-{create_uuid(2)}.metadata.json", {"snapshots": []}, None)
-    corpus.write_json(f"metadata/00001-{create_uuid(3)}.metadata.json", metadata, None)
-    corpus.write_file(f"metadata/{create_uuid(0)}-m0.avro", b"Obj\x01")
-    return paths
-
-
-def write_hudi_table(corpus):
-    for name in ("hoodie.properties", "100.commit", "100.commit.requested", "100.inflight"):
-        corpus.write_file(f".hoodie/{name}")
-    for number in range(2):
-        corpus.write_shard(f"en/{create_uuid(number)}-0_0-1-2_100.parquet")
-
-
-PAIMON_SCHEMA = {"fields": [{"id": 0, "name": "id"}, {"id": 1, "name": "text"}], "primaryKeys": []}
-
-
-def write_paimon_table(corpus):
-    corpus.write_json("schema/schema-0", PAIMON_SCHEMA)
-    for number in (9, 10):
-        corpus.write_shard(f"bucket-0/data-{create_uuid(number)}-0.parquet")
-        corpus.write_file(f"manifest/manifest-list-{create_uuid(number)}-0")
-        corpus.write_json(f"snapshot/snapshot-{number}", {"totalRecordCount": corpus.row_count})
+    deltalake.write_deltalake(corpus.directory, create_rows(range(0, 20, 2)), partition_by=["lang"])
+    deltalake.DeltaTable(corpus.directory).delete("id < 10")
+    corpus.expected_ids += range(10, 20, 2)
 
 
 def write_datatrove_output(corpus):

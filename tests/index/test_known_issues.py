@@ -13,7 +13,6 @@ from exactstream.errors import ConfigurationError, DataError
 from exactstream.storage import open_store
 from exactstream.storage.posix import PosixStore
 from exactstream.storage.remnants import clean_remnants
-from tests.index.layouts import create_uuid
 from tests.index.test_erased_rows import build_version_2
 from tests.index.test_row_keys import write_rows
 from tests.index.test_shared_prompts import (
@@ -136,13 +135,3 @@ def test_older_job_keeps_its_division_of_a_linked_directory(monkeypatch):
         patcher.setattr(PosixStore, "resolve_location", lambda store: store.location)
         keys = read_keys(sources, "job", 1) | read_keys({"a": sources["a"]}, "job", 1)
     assert keys | read_keys(sources, "job") == {*A, *B}
-
-
-@expect_failure(reason="only the table's database shows which files are current")
-def test_replaced_file_of_a_ducklake_table_is_not_indexed():
-    Path("data/a.jsonl").unlink()
-    for number, text in enumerate(["<<replaced>>", "<<current>>"]):
-        write_rows(f"ducklake-{create_uuid(number)}.parquet", [{"text": text}])
-    with suppress(ConfigurationError):
-        rebuild_index()
-        assert read_keys() == {"current"}

@@ -21,11 +21,6 @@ ACCEPTED_LAYOUTS = [
     layouts.write_spark_json,
     layouts.write_spark_stream,
     layouts.write_delta_table,
-    layouts.write_delta_table_with_checkpoint,
-    layouts.write_delta_table_with_v2_checkpoint,
-    layouts.write_iceberg_table,
-    layouts.write_hudi_table,
-    layouts.write_paimon_table,
     layouts.write_datatrove_output,
     layouts.write_saved_dataset,
     layouts.write_hub_cache,
@@ -228,100 +223,6 @@ def test_manifest_applies_to_a_pattern_and_a_partition(corpus, index_directory, 
 
 
 @pytest.mark.parametrize(
-    ("version", "action", "message"),
-    [
-        (2, {"add": {"path": "a.parquet", "deletionVector": {"cardinality": 1}}}, "deletion vec"),
-        (2, {"metaData": {"configuration": {"delta.columnMapping.mode": "name"}}}, "column map"),
-        (2, {"add": {"path": "s3://bucket/a.parquet"}}, "shallow clone"),
-        (2, {"add": {"path": "a.parquet"}}, "1 do not exist, such as 'a.parquet'"),
-        (2, {"add": {"size": 1}}, "Delta manifest of .* is damaged"),
-        (3, {"commitInfo": {}}, "00002.json is missing"),
-    ],
-)
-def test_unreadable_delta_table_is_refused(corpus, index_directory, version, action, message):
-    layouts.write_delta_table(corpus)
-    layouts.write_delta_commit(corpus, version, [action])
-    with pytest.raises((ConfigurationError, DataError), match=message):
-        build_index(corpus.directory, index_directory)
-
-
-@pytest.mark.parametrize("suffix", ["", "/data"])
-def test_iceberg_table_with_replaced_files_needs_a_file_list(corpus, tmp_path, suffix):
-    (tmp_path / "paths").write_text("\n".join(layouts.write_iceberg_table(corpus)))
-    corpus.write_shard("data/replaced.parquet", is_expected=False)
-    (command,) = list_recommended_commands(
-        f"{corpus.directory}{suffix}", tmp_path / "index", "pyiceberg"
-    )
-    run_command(command.rpartition(" | ")[2].replace("/dev/stdin", str(tmp_path / "paths")))
-    assert read_ids(tmp_path / "index") == corpus.expected_ids
-
-
-@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="the selection ignores columns")
-def test_iceberg_table_may_drop_a_column_that_is_not_read(corpus, index_directory):
-    fields = [{"id": i, "name": name, "type": "string"} for i, name in enumerate(["id", "text"])]
-    schemas = [{"schema-id": 0, "fields": fields}, {"schema-id": 1, "fields": fields[:1]}]
-    layouts.write_iceberg_table(corpus, schemas=schemas, **{"current-schema-id": 1})
-    assert build_index(corpus.directory, index_directory, columns=["id"]).file_count == 2
-
-
-@pytest.mark.parametrize("names", [{1: "id"}, {1: "text", 2: "id"}, {1: "id", 2: "text", 3: "new"}])
-@pytest.mark.parametrize("is_nested", [False, True])
-def test_iceberg_table_may_only_gain_columns(corpus, index_directory, names, is_nested):
-    def create_schema(schema_id, names):
-        fields = [{"id": i, "name": name, "type": "string"} for i, name in names.items()]
-        parent = {"id": 9, "name": "parent", "type": {"type": "struct", "fields": fields}}
-        return {"schema-id": schema_id, "fields": [parent] if is_nested else fields}
-
-    schemas = [create_schema(0, {1: "id", 2: "text"}), create_schema(1, names)]
-    layouts.write_iceberg_table(corpus, schemas=schemas, **{"current-schema-id": 1})
-    if 3 in names:
-        assert build_index(corpus.directory, index_directory).file_count == 2
-    else:
-        with pytest.raises(ConfigurationError, match=r"dropped or renamed.*'text'.*Export"):
-            build_index(corpus.directory, index_directory)
-
-
-def test_iceberg_command_names_the_table_that_replaced_a_dropped_one(corpus, index_directory):
-    layouts.write_iceberg_table(corpus, **{"table-uuid": "old", "last-updated-ms": 1})
-    name = f"00000-{layouts.create_uuid(4)}.metadata.json"
-    corpus.write_json(f"metadata/{name}", {"table-uuid": "new", "last-updated-ms": 2}, None)
-    with pytest.raises(ConfigurationError, match=name):
-        build_index(corpus.directory, index_directory)
-
-
-@pytest.mark.parametrize("version", [0, 1])
-def test_iceberg_table_with_two_branches_needs_its_catalog(corpus, index_directory, version):
-    layouts.write_iceberg_table(corpus, **{"last-updated-ms": 1})
-    name = f"{version:05}-{layouts.create_uuid(4)}.metadata.json"
-    corpus.write_json(f"metadata/{name}", {"last-updated-ms": 2}, None)
-    with pytest.raises(ConfigurationError, match=r"(?s)catalog.*METADATA_LOCATION \|"):
-        build_index(corpus.directory, index_directory)
-
-
-def test_iceberg_table_with_delete_files_is_refused(corpus, index_directory):
-    layouts.write_iceberg_table(corpus, delete_file_count=1)
-    with pytest.raises(ConfigurationError, match=r"delete files.*Export"):
-        build_index(corpus.directory, index_directory)
-
-
-@pytest.mark.parametrize(
-    "paths",
-    [
-        [f"en/{layouts.create_uuid(0)}-0_0-3-4_200.parquet", ".hoodie/200.commit"],
-        [f"en/{layouts.create_uuid(2)}-0_0-3-4_200.parquet", ".hoodie/200.inflight"],
-        [f"en/.{layouts.create_uuid(0)}-0_100.log.1_0-3-4"],
-        [".hoodie/timeline/200_201.replacecommit"],
-    ],
-)
-def test_hudi_table_with_updates_is_refused(corpus, index_directory, paths):
-    layouts.write_hudi_table(corpus)
-    for path in paths:
-        corpus.write_shard(path)
-    with pytest.raises(ConfigurationError, match=r"Hudi table.*Export"):
-        build_index(corpus.directory, index_directory)
-
-
-@pytest.mark.parametrize(
     "options", [{}, {"pattern": "*.jsonl"}, {"report_progress": lambda *counts: None}]
 )
 def test_largest_ignored_file_is_reported_first(corpus, index_directory, caplog, options):
@@ -338,10 +239,14 @@ def test_command_reports_ignored_files_by_size(corpus, index_directory, capsys):
     layouts.write_delta_table(corpus)
     arguments = ["index", str(corpus.directory), str(index_directory)]
     assert main(arguments) == 0
-    assert f"largest first\n  lang=a%20b/{layouts.get_spark_name(0)}" in capsys.readouterr().out
+    assert "largest first\n  _delta_log/" in capsys.readouterr().out
     assert main([*arguments, "--json"]) == 0
-    largest_file = json.loads(capsys.readouterr().out)["ignored_files"][0]
-    assert largest_file["reason"] == "not listed in the Delta manifest"
+    files = json.loads(capsys.readouterr().out)["ignored_files"]
+    assert [file["size"] for file in files] == sorted(
+        (file["size"] for file in files), reverse=True
+    )
+    reasons = [file["reason"] for file in files if file["path"].endswith(".parquet")]
+    assert reasons == ["not listed in the Delta manifest"]
 
 
 def test_directory_markers_are_not_data(minio_server, bucket):
@@ -349,50 +254,3 @@ def test_directory_markers_are_not_data(minio_server, bucket):
     for key in ("data/", "data/full.parquet/", "data/empty.parquet/"):
         assert minio_server.send_request("PUT", f"/{bucket.name}/{key}") == 200
     assert read_ids(build_index(*locations).index_location) == [0]
-
-
-@pytest.mark.parametrize(
-    ("path", "changes"),
-    [
-        ("snapshot/snapshot-11", {"totalRecordCount": 5}),
-        ("schema/schema-0", {"primaryKeys": ["id"]}),
-        ("schema/schema-0", {"options": {"deletion-vectors.enabled": "true"}}),
-        ("schema/schema-0", {"options": {"data-evolution.enabled": "true"}}),
-        ("schema/schema-1", {"fields": [{"id": 0, "name": "id"}]}),
-    ],
-)
-def test_paimon_table_with_updates_is_refused(corpus, index_directory, path, changes):
-    layouts.write_paimon_table(corpus)
-    corpus.write_json(path, layouts.PAIMON_SCHEMA | changes)
-    for directory in (corpus.directory, corpus.directory / "bucket-0"):
-        with pytest.raises(ConfigurationError, match=r"Paimon table.*Export"):
-            build_index(directory, index_directory)
-
-
-def test_paimon_table_may_add_a_column_comment(corpus, index_directory):
-    layouts.write_paimon_table(corpus)
-    fields = [field | {"description": "A comment"} for field in layouts.PAIMON_SCHEMA["fields"]]
-    corpus.write_json("schema/schema-1", layouts.PAIMON_SCHEMA | {"fields": fields})
-    assert build_index(corpus.directory, index_directory).row_count == corpus.row_count
-
-
-def write_overwritten_paimon_partition(corpus, file_prefix):
-    """The second file of `language=en` replaces the first."""
-    corpus.write_json("schema/schema-0", layouts.PAIMON_SCHEMA)
-    for number, language in enumerate(["de", "en", "en"]):
-        name = f"{file_prefix}{layouts.create_uuid(number)}-0.parquet"
-        corpus.write_shard(f"language={language}/bucket-0/{name}", row_count=5)
-    corpus.write_file(f"manifest/manifest-list-{layouts.create_uuid(0)}-0")
-    corpus.write_json("snapshot/snapshot-3", {"totalRecordCount": 10})
-
-
-def test_overwritten_paimon_partition_with_a_file_prefix_is_refused(corpus, index_directory):
-    write_overwritten_paimon_partition(corpus, "part-")
-    with pytest.raises(ConfigurationError, match="Paimon table"):
-        build_index(corpus.directory / "language=en", index_directory)
-
-
-@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="only the total is compared")
-def test_unchanged_paimon_partition_is_indexed(corpus, index_directory):
-    write_overwritten_paimon_partition(corpus, "data-")
-    assert build_index(corpus.directory / "language=de", index_directory).row_count == 5

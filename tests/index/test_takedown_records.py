@@ -8,6 +8,7 @@ import pytest
 
 from exactstream import Source, fork_checkpoint, list_checkpoints, remove_copies
 from exactstream.errors import DataError
+from tests.support.loader_jobs import run_ranks
 from tests.support.rebuilds import list_keys, read_keys, rebuild_index, write_keys
 
 A, B, C = list_keys("a"), list_keys("b"), list_keys("c")
@@ -76,9 +77,15 @@ def test_new_source_does_not_restore_an_erased_row(change_files):
     assert read_with_listed_exclusions(read_new_source) == {*A, *B} - {"a7"}
 
 
-def test_job_remembers_the_takedown_of_an_index_that_it_has_read():
+@pytest.mark.parametrize("world_size", [1, 9])  # Above 8, the coordinator has its own process.
+def test_job_remembers_the_takedown_of_an_index_that_it_has_read(world_size):
+    def train_step(loader):
+        loader.save_checkpoint(after_batch=next(loader)).result()
+
     remove_copies("index", row_ids=[7])
-    read_keys("index", "job", 1, excluded_row_ids=[7])
+    source = Source("index", excluded_row_ids=[7])
+    options = {"checkpoint_location": "job", "max_bad_row_fraction": 0.5}
+    run_ranks(world_size, train_step, source, global_batch_size=64, **options)
     fork_checkpoint("job", list_checkpoints("job")[-1].checkpoint_id, "fork")
     shutil.rmtree("index")
     rebuild_index("other", reshard_files())

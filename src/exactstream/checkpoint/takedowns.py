@@ -15,7 +15,7 @@ from exactstream.storage import Store
 from exactstream.threads import map_requests
 
 UnwrittenObjects = dict[str, Callable[[], bytes]]
-"""By name, the function that returns each object."""
+"""By name, a `partial` that returns each object. The coordinator process calls it in rank 0."""
 
 _RESULT_PREFIX = f"{TAKEDOWN_DIRECTORY}/results/"
 
@@ -55,7 +55,7 @@ def check_takedowns(
     tasks += (partial(check_own_index, source) for source in sources)
     map_requests(lambda task: task(), tasks, is_concurrent=is_concurrent)
     unwritten: UnwrittenObjects = {
-        get_takedown_name(key): cache(corpora[name].encode_takedown_record)
+        get_takedown_name(key): partial(cache(corpora[name].encode_takedown_record))
         for name, key in own_keys.items()
         if key and get_takedown_name(key) not in stored_names
     }

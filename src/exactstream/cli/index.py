@@ -176,7 +176,9 @@ def _estimate_index(arguments: argparse.Namespace, paths: list[str] | None) -> I
         closing(open_store(arguments.index_location, storage)) as index_store,
     ):
         globs = arguments.pattern or [], arguments.exclude or []
-        request = SelectionRequest(*globs, index_store.location, storage, token_files)
+        request = SelectionRequest(
+            *globs, index_store.location, storage, token_files, arguments.columns
+        )
         files, _ = list_data_files(data_store, request, paths)
         options = choose_scan_options(
             files,

@@ -195,6 +195,7 @@ def build_index(
             index_store.location,
             storage_options,
             token_files,
+            ReadOptions(columns).columns,
         )
         files, ignored_files = list_data_files(data_store, request, paths)
         if rank == 0:

@@ -28,6 +28,7 @@ def find_superseded_in_parents(
     all_paths: Collection[str],
     selected_paths: Iterable[str],
     index_location: str,
+    columns: Collection[str] | None,
     options: StorageOptions | None,
 ) -> dict[str, str]:
     """Like `find_superseded_paths`, for the manifests that a listing of `store` does not show."""
@@ -59,7 +60,9 @@ def find_superseded_in_parents(
             elif not _is_energon_dataset(location, options):
                 continue
             sizes = dict(parent_store.list_objects())
-            writers = find_superseded_paths(parent_store, sizes, {*paths.values()}, index_location)
+            writers = find_superseded_paths(
+                parent_store, sizes, {*paths.values()}, index_location, columns
+            )
             superseded_paths |= {p: writers[q] for p, q in paths.items() if q in writers}
     return superseded_paths
 

@@ -52,6 +52,7 @@ class SelectionRequest(NamedTuple):
     index_location: str = "INDEX_LOCATION"
     storage_options: StorageOptions | None = None
     token_files: TokenFileOptions | None = None
+    columns: Sequence[str] | None = None
 
     def may_select_path(self, path: str) -> bool:
         """Return whether `path` passes the rules that depend only on its name."""
@@ -163,12 +164,11 @@ class _Selector:
                 self._ignore_file(path, "unknown extension")
 
     def apply_manifests(self) -> None:
-        store, index_location = self._store, self._request.index_location
+        request = self._request
         sizes = {path: entry.size for path, entry in self._entries.items()}
-        writers = find_superseded_paths(store, sizes, self._selected, index_location)
-        writers |= find_superseded_in_parents(
-            store, sizes, self._selected, index_location, self._request.storage_options
-        )
+        arguments = self._store, sizes, self._selected, request.index_location, request.columns
+        writers = find_superseded_paths(*arguments)
+        writers |= find_superseded_in_parents(*arguments, request.storage_options)
         self._superseded_paths = set(writers)
         for path, writer in writers.items():
             self._ignore_file(path, f"not listed in the {writer} manifest")
@@ -325,6 +325,7 @@ class _Selector:
             )
         patterns = ", ".join(map(repr, self._request.patterns))
         rule = f"matches pattern={patterns}" if patterns else "is in a known format"
+        ignored_files.sort(key=lambda file: not file.reason.endswith("manifest"))
         examples = "".join(f", {file.path!r} ({file.reason})" for file in ignored_files[:3])
         raise ConfigurationError(
             f"no file under {self._store.location} {rule}; it has {len(ignored_files)} files"

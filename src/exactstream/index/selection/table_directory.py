@@ -16,6 +16,7 @@ class TableDirectory:
         index_location: For the command in a refusal.
         file_sizes: The size of every file below it.
         selected_paths: The files that would be indexed without the manifest.
+        columns: Those that the index copies, or None for all.
     """
 
     store: Store
@@ -23,6 +24,7 @@ class TableDirectory:
     index_location: str
     file_sizes: dict[str, int]
     selected_paths: set[str]
+    columns: Collection[str] | None
 
     @property
     def location(self) -> str:

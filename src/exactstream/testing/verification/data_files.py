@@ -39,10 +39,11 @@ def list_data_files(
     pattern: str | Sequence[str] | None,
     exclusions: Sequence[str] = (),
     token_options: TokenFileOptions | None = None,
+    columns: Sequence[str] | None = None,
 ) -> list[ObjectInfo]:
     """Return the files that `build_index` selects with these globs, sorted by path."""
     patterns = [pattern] if isinstance(pattern, str) else pattern or []
-    request = SelectionRequest(patterns, exclusions, token_files=token_options)
+    request = SelectionRequest(patterns, exclusions, token_files=token_options, columns=columns)
     files = select_files(store, request).files
     return [ObjectInfo(file.name, file.size) for file in files]
 

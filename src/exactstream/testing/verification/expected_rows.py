@@ -94,7 +94,8 @@ def read_expected_rows(
 ) -> ExpectedRows:
     """Decode and transform every row of `data`."""
     with closing(open_store(data.location, data.storage_options)) as store:
-        files = list_data_files(store, data.pattern, data.exclusions, data.token_files)
+        names = source.columns or data.copied_columns
+        files = list_data_files(store, data.pattern, data.exclusions, data.token_files, names)
     counts = data.indexed_row_counts
     data = replace(
         data,
