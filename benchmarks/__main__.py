@@ -17,6 +17,7 @@ PART_NAMES = (
     "idle_worker",
     "stall",
     "step_cost",
+    "callables",
     "throughput",
     "transforms",
     "memory",
@@ -48,7 +49,7 @@ def parse_arguments() -> argparse.Namespace:
         nargs="+",
         default=[],
         help="checkouts of other versions, which idle_worker, step_cost, throughput, packing, "
-        "memory and replicas run alternately with this one",
+        "memory, callables and replicas run alternately with this one",
     )
     arguments = parser.parse_args()
     for path in arguments.versions:

@@ -18,7 +18,7 @@ import torch
 from benchmarks.harness.checks import check_answer
 from benchmarks.harness.transforms import create_transform
 from benchmarks.reference_job.job import CHECKPOINT_INTERVAL, SEPARATOR_TOKEN_ID, SEQUENCE_LENGTH
-from exactstream import Loader, PackingOptions
+from exactstream import Loader, LoaderOptions, PackingOptions, TransformFactory, TransformOptions
 
 STEP_SECONDS = 0.5
 SEQUENCES_PER_STEP = 2
@@ -136,6 +136,8 @@ def measure_steps(
     world_size: int = 1,
     step_seconds: float = STEP_SECONDS,
     sleeps: bool = False,
+    is_factory: bool = False,
+    process_count: int | None = None,
     wrap_transform: Callable = lambda transform: transform,
     **loader_arguments,
 ) -> dict:
@@ -154,12 +156,14 @@ def measure_steps(
         seconds, summaries = _run_loop(iter(batches), run_step, step_count, step_seconds, None)
         row_ids = {row_id for _, row_id in summaries}
     else:
+        factory = TransformFactory(create_transform, transform_name, tokenizer_path)
         with Loader(
             global_batch_size=SEQUENCES_PER_STEP * world_size,
             seed=seed,
             epoch_count=None,
             world_size=world_size,
-            transform=wrap_transform(transform),
+            transform=factory if is_factory else wrap_transform(transform),
+            options=LoaderOptions(transform=TransformOptions(process_count=process_count)),
             packing=PackingOptions(SEQUENCE_LENGTH, SEPARATOR_TOKEN_ID) if transform else None,
             **loader_arguments,
         ) as loader:
