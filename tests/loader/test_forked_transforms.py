@@ -4,9 +4,11 @@ import gc
 import multiprocessing
 import os
 import random
+import socket
 import subprocess
 import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import numpy as np
@@ -14,11 +16,13 @@ import pytest
 import urllib3
 
 from exactstream import Loader
+from exactstream.errors import TransformError
 from tests.loader.test_pipeline_process import GOOD_IDS, call_at_row_213, read_rows
 from tests.support.packages import require_packages
 
 
-def test_each_fork_has_its_own_offset_in_an_open_file(arguments, tmp_path):
+@pytest.mark.parametrize("mode", ["rb", "r+b"])
+def test_each_fork_has_its_own_offset_in_an_open_file(arguments, tmp_path, mode):
     (tmp_path / "labels").write_bytes(b"".join(b"%4d" % row_id for row_id in range(600)))
 
     def read_label(row):
@@ -26,7 +30,7 @@ def test_each_fork_has_its_own_offset_in_an_open_file(arguments, tmp_path):
         os.sched_yield()
         return int(file.read(4))
 
-    with (tmp_path / "labels").open("rb", buffering=0) as file:
+    with (tmp_path / "labels").open(mode, buffering=0) as file:
         file.seek(8)
         assert read_rows(arguments, read_label, process_count=3) == {i: i for i in GOOD_IDS}
         assert file.tell() == 8
@@ -121,3 +125,52 @@ def test_buffered_output_is_written_once(index_location, monkeypatch):
     monkeypatch.delenv("PYTHONUNBUFFERED", raising=False)
     output = subprocess.check_output([sys.executable, "-c", PRINTING_PROGRAM, index_location])
     assert output == b"trainer\nfork\n"
+
+
+def test_a_call_that_waits_for_a_thread_of_the_trainer_raises_with_the_remedy(arguments):
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(int).result()
+        transform = call_at_row_213(lambda: executor.submit(int).result())
+        with pytest.raises(TransformError, match=r"process lacks, at .*213.*TransformFactory"):
+            read_rows(arguments, transform)
+        assert read_rows(arguments, transform, process_count=0)[213] == 0
+
+
+@pytest.mark.parametrize("waits_for_process", [False, True])
+def test_a_long_wait_is_no_deadlock(arguments, waits_for_process):
+    event = multiprocessing.Event() if waits_for_process else threading.Event()
+
+    def wait_for_event():
+        if not waits_for_process:
+            threading.Timer(4, event.set).start()
+        return event.wait()
+
+    (timer := threading.Timer(4, event.set)).start()
+    assert read_rows(arguments, call_at_row_213(wait_for_event))[213] is True
+    timer.join()
+
+
+def test_an_environment_error_has_the_remedy(arguments):
+    own_end, other_end = socket.socketpair()
+    with own_end, other_end, pytest.raises(TransformError, match="a connection or a subprocess"):
+        read_rows(arguments, call_at_row_213(lambda: own_end.send(b"query")), retry_count=0)
+
+
+def test_a_fork_neither_uses_nor_holds_the_input_of_a_subprocess(arguments):
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as helper:
+
+        def call_helper():
+            os.write(helper.stdin.fileno(), b"213\n")
+            return helper.stdout.readline()
+
+        with pytest.raises(TransformError, match=r"(?s)BrokenPipeError.*a subprocess"):
+            read_rows(arguments, call_at_row_213(call_helper), retry_count=0)
+        with Loader(**arguments, transform=len) as loader:
+            next(loader)
+            assert helper.communicate(b"trainer", timeout=30)[0] == b"trainer"
+
+
+def test_a_transform_may_use_a_managers_proxy(arguments):
+    with multiprocessing.get_context("spawn").Manager() as manager:
+        labels = manager.dict({213: "found"})
+        assert labels[213] == read_rows(arguments, call_at_row_213(lambda: labels[213]))[213]

@@ -11,6 +11,7 @@ import sys
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from exactstream.ipc.child_process import (
     DEFAULT_ENVIRONMENT,
@@ -20,7 +21,7 @@ from exactstream.ipc.child_process import (
 )
 from exactstream.ipc.rpc import Link
 
-_STANDARD_STREAM_COUNT = 3
+_DESCRIPTOR_DIRECTORY = Path("/proc/self/fd")
 
 
 class ForkedProcess(ChildHandle):
@@ -54,6 +55,7 @@ class ForkedProcess(ChildHandle):
                 return function
 
             run_child_function(prepare_fork, *ends.descriptors)
+        self.process_id = process_id
         super().__init__(ends, _ForkStatus(process_id), leads_group=True)
 
 
@@ -87,25 +89,53 @@ def _flush_streams() -> None:
 def _isolate_descriptors(link_descriptor: int) -> None:
     """Keep this fork from receiving data that is meant for its parent or for another fork.
 
-    A read-only file gets an offset of its own. A connection appears closed by its peer, so a
-    client connects again or raises.
+    A readable file gets an offset of its own. A connection, or a pipe to another process, appears
+    closed by its peer, so a client connects again or raises.
     """
-    paths = list(Path("/proc/self/fd").iterdir())
+    with Path(os.devnull).open("rb") as null_file:
+        os.dup2(null_file.fileno(), 0)
+    files = _describe_descriptors()
+    tracker = getattr(
+        sys.modules.get("multiprocessing.resource_tracker"), "_resource_tracker", None
+    )
+    kept_descriptors = {0, 1, 2, link_descriptor, getattr(tracker, "_fd", None)}
+    # A pipe that this process also reads, as in a `multiprocessing.Queue`, is meant to be shared.
+    kept_targets = {
+        file.target
+        for descriptor, file in files.items()
+        if descriptor in kept_descriptors or file.is_readable
+    }
     closed_socket, peer = socket.socketpair()
     peer.close()
-    with closed_socket, Path(os.devnull).open("rb") as null_file:
-        os.dup2(null_file.fileno(), 0)
-        own_descriptors = (link_descriptor, closed_socket.fileno(), null_file.fileno())
-        for path in paths:
-            descriptor = int(path.name)
-            if descriptor < _STANDARD_STREAM_COUNT or descriptor in own_descriptors:
-                continue
-            with suppress(OSError):  # For example, it was the descriptor of the listing.
-                mode, flags = os.fstat(descriptor).st_mode, fcntl.fcntl(descriptor, fcntl.F_GETFL)
-                if stat.S_ISSOCK(mode) and _is_stream_socket(descriptor):
+    with closed_socket:
+        for descriptor in files.keys() - kept_descriptors:
+            file = files[descriptor]
+            is_outgoing_pipe = file.target.startswith("pipe:") and file.target not in kept_targets
+            with suppress(OSError):  # For example, the file's permissions have changed.
+                if is_outgoing_pipe or (stat.S_ISSOCK(file.mode) and _is_stream_socket(descriptor)):
                     os.dup2(closed_socket.fileno(), descriptor, inheritable=False)
-                elif stat.S_ISREG(mode) and flags & os.O_ACCMODE == os.O_RDONLY:
-                    _reopen_file(path, descriptor, flags)
+                elif stat.S_ISREG(file.mode) and file.is_readable:
+                    _reopen_file(descriptor, file.flags)
+
+
+class _OpenFile(NamedTuple):
+    target: str  # A path, or text such as "pipe:[123]".
+    mode: int
+    flags: int
+
+    @property
+    def is_readable(self) -> bool:
+        return self.flags & os.O_ACCMODE != os.O_WRONLY
+
+
+def _describe_descriptors() -> dict[int, _OpenFile]:
+    files = {}
+    for path in list(_DESCRIPTOR_DIRECTORY.iterdir()):
+        with suppress(OSError):  # It was the descriptor of the listing.
+            descriptor, target = int(path.name), str(path.readlink())
+            flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)
+            files[descriptor] = _OpenFile(target, os.fstat(descriptor).st_mode, flags)
+    return files
 
 
 def _is_stream_socket(descriptor: int) -> bool:
@@ -115,8 +145,9 @@ def _is_stream_socket(descriptor: int) -> bool:
         return duplicate.getsockopt(socket.SOL_SOCKET, socket.SO_TYPE) == socket.SOCK_STREAM
 
 
-def _reopen_file(path: Path, descriptor: int, flags: int) -> None:
-    new_descriptor = os.open(path, flags & ~os.O_NOFOLLOW)
+def _reopen_file(descriptor: int, flags: int) -> None:
+    kept_flags = os.O_ACCMODE | os.O_APPEND | os.O_DIRECT | os.O_SYNC
+    new_descriptor = os.open(_DESCRIPTOR_DIRECTORY / str(descriptor), flags & kept_flags)
     try:
         os.lseek(new_descriptor, os.lseek(descriptor, 0, os.SEEK_CUR), os.SEEK_SET)
         os.dup2(new_descriptor, descriptor, inheritable=os.get_inheritable(descriptor))

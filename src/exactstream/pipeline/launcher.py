@@ -27,7 +27,7 @@ from exactstream.transform.call_monitor import CallMonitor
 from exactstream.transform.caller import TransformCaller
 from exactstream.transform.executor import TransformPool
 from exactstream.transform.factory_pickle import pickle_factories
-from exactstream.transform.fork_process import FORK_REMEDY, TransformFork
+from exactstream.transform.fork_process import TransformFork
 from exactstream.transform.pillow_settings import read_pillow_settings
 from exactstream.transform.pool_process import start_factory_process
 
@@ -133,8 +133,8 @@ class PipelineLauncher:
             handle = start_process()
             handle.link.send_message("stop_accepting_replicas")
         self._move_pickle_to_file()
-        remedy = FORK_REMEDY if self._forks else ""
-        monitor = CallMonitor(handle.calls, options, indexes, fail_run, remedy=remedy)
+        fork_ids = [fork.process_id for fork in self._forks]
+        monitor = CallMonitor(handle.calls, options, indexes, fail_run, fork_ids=fork_ids)
         client = PipelineClient(
             handle, settings, state, collator, self._forks, monitor, send_event, fail_run
         )

@@ -8,12 +8,13 @@ import logging
 import pickle
 import threading
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 
 from exactstream.errors import ExactStreamError, TransformError
 from exactstream.index import Index
+from exactstream.ipc.deadlock import is_deadlocked
 from exactstream.ipc.shared_memory import SharedMemory
 from exactstream.options import TransformOptions
 from exactstream.reading.source_rows import describe_row
@@ -25,6 +26,12 @@ _HEADER_BYTES = 40
 _ROW_INDEX, _TASK_NUMBER, _KEY_BYTES, _TOTAL_NANOSECONDS, _THREAD_ID = range(5)
 _SLOW_CALL_SECONDS = 1.0
 _MIN_LOAD_TIMEOUT_SECONDS = 300.0
+FORK_REMEDY = (
+    "A plain callable runs in a fork of the trainer. It cannot use CUDA there, a connection or a "
+    "subprocess that the trainer has opened, or the trainer's threads, such as those of Polars or "
+    "obstore. If it needs one, pass a TransformFactory of an importable module, or set "
+    "TransformOptions(process_count=0)"
+)
 
 logger = logging.getLogger(__name__)
 
@@ -111,7 +118,7 @@ class CallTable:
 class CallMonitor:
     """Logs the 1st, 2nd, 4th, ... slow call, and passes the error of a timeout to `fail_run`.
 
-    `remedy` is appended to both messages.
+    A deadlock in one of the processes `fork_ids` fails the run without a timeout.
     """
 
     def __init__(
@@ -122,7 +129,7 @@ class CallMonitor:
         fail_run: Callable[[Exception], None],
         *,
         logs_slow_calls: bool = True,
-        remedy: str = "",
+        fork_ids: Sequence[int] = (),
     ) -> None:
         self.table = table
         self.slow_call_count = 0
@@ -130,7 +137,8 @@ class CallMonitor:
         self._load_timeout_seconds = max(options.timeout_seconds, _MIN_LOAD_TIMEOUT_SECONDS)
         self._indexes = indexes
         self._fail_run = fail_run
-        self._remedy = remedy and f". {remedy}"
+        self._fork_ids = fork_ids
+        self._remedy = f". {FORK_REMEDY}" if fork_ids else ""
         self._logs_slow_calls = logs_slow_calls
         self._first_seen: dict[CallRecord, tuple[tuple[int, int], float]] = {}
         self._check_time = 0.0
@@ -144,6 +152,9 @@ class CallMonitor:
             seen_call, start_time = self._first_seen.get(record, (None, now))
             if call != seen_call:
                 self._first_seen[record] = (call, now)
+            elif now > start_time + _SLOW_CALL_SECONDS and any(map(is_deadlocked, self._fork_ids)):
+                self._fork_ids = ()
+                self._threads.submit_task(self._report_deadlock)
             elif call[1] == LOADING_INDEX:
                 if self._check_time <= start_time + self._load_timeout_seconds < now:
                     self._threads.submit_task(self._report_load_timeout)
@@ -171,6 +182,11 @@ class CallMonitor:
         message = f"the transform did not return within {limit}, at {describe_rows()}"
         self._fail_run(TransformError(message + self._remedy))
 
+    def _report_deadlock(self) -> None:
+        location = self.describe_calls() or "its creation"
+        message = f"the transform waits for a lock or thread that its process lacks, at {location}"
+        self._fail_run(TransformError(message + self._remedy))
+
     def _report_load_timeout(self) -> None:
         self._fail_run(
             TransformError(
@@ -181,9 +197,8 @@ class CallMonitor:
 
     def _log_call(self, describe_rows: Callable[[], str]) -> None:
         logger.warning(
-            "The transform takes over %g s at %s (slow call %d of this run)%s",
+            "The transform takes over %g s at %s (slow call %d of this run)",
             _SLOW_CALL_SECONDS,
             describe_rows(),
             self.slow_call_count,
-            self._remedy if self.slow_call_count == 1 else "",
         )

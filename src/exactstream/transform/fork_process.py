@@ -17,15 +17,10 @@ from exactstream.formats.images import pillow_setup_hooks
 from exactstream.ipc.fork import ForkedProcess
 from exactstream.ipc.rpc import Link, LinkClosedError
 from exactstream.options import TransformOptions
+from exactstream.transform.call_monitor import FORK_REMEDY
 from exactstream.transform.caller import TransformCaller
 from exactstream.transform.pool_process import TransformService
 
-FORK_REMEDY = (
-    "A plain callable runs in a fork of the trainer. It cannot use CUDA there, a connection that "
-    "the trainer has opened, or a thread pool that the trainer has started, such as that of Polars "
-    "or obstore. If it needs one, pass a TransformFactory of an importable module, or set "
-    "TransformOptions(process_count=0)"
-)
 # The frames of a thread up to `_measure_free_depth`, if that thread started at `_serve_pipelines`.
 _THREAD_STACK_DEPTH = 5
 
