@@ -33,6 +33,7 @@ class ForkedProcess(ChildHandle):
 
     def __init__(self, function: Callable[[Link], None]) -> None:
         _flush_streams()  # Otherwise both processes would write their buffers.
+        offsets = _read_offsets()  # This process may move them before the fork has reopened a file.
         with open_child_ends() as ends:
             is_collecting = gc.isenabled()
             gc.disable()
@@ -50,7 +51,7 @@ class ForkedProcess(ChildHandle):
         if not process_id:
 
             def prepare_fork() -> Callable[[Link], None]:
-                _isolate_descriptors(ends.descriptors[0])
+                _isolate_descriptors(ends.descriptors[0], offsets)
                 _reset_process_state()
                 return function
 
@@ -86,7 +87,7 @@ def _flush_streams() -> None:
             stream.flush()
 
 
-def _isolate_descriptors(link_descriptor: int) -> None:
+def _isolate_descriptors(link_descriptor: int, offsets: dict[int, int]) -> None:
     """Keep this fork from receiving data that is meant for its parent or for another fork.
 
     A readable file gets an offset of its own. A connection, or a pipe to another process, appears
@@ -114,8 +115,8 @@ def _isolate_descriptors(link_descriptor: int) -> None:
             with suppress(OSError):  # For example, the file's permissions have changed.
                 if is_outgoing_pipe or (stat.S_ISSOCK(file.mode) and _is_stream_socket(descriptor)):
                     os.dup2(closed_socket.fileno(), descriptor, inheritable=False)
-                elif stat.S_ISREG(file.mode) and file.is_readable:
-                    _reopen_file(descriptor, file.flags)
+                elif stat.S_ISREG(file.mode) and descriptor in offsets:
+                    _reopen_file(descriptor, file.flags, offsets[descriptor])
 
 
 class _OpenFile(NamedTuple):
@@ -138,6 +139,16 @@ def _describe_descriptors() -> dict[int, _OpenFile]:
     return files
 
 
+def _read_offsets() -> dict[int, int]:
+    """Return the offset of each regular file that is open for reading."""
+    offsets = {}
+    for descriptor, file in _describe_descriptors().items():
+        if stat.S_ISREG(file.mode) and file.is_readable:
+            with suppress(OSError):  # Another thread has closed it.
+                offsets[descriptor] = os.lseek(descriptor, 0, os.SEEK_CUR)
+    return offsets
+
+
 def _is_stream_socket(descriptor: int) -> bool:
     """Naming the type keeps `socket.setdefaulttimeout` from making the parent's nonblocking."""
     flags = socket.SOCK_STREAM | socket.SOCK_NONBLOCK
@@ -145,11 +156,11 @@ def _is_stream_socket(descriptor: int) -> bool:
         return duplicate.getsockopt(socket.SOL_SOCKET, socket.SO_TYPE) == socket.SOCK_STREAM
 
 
-def _reopen_file(descriptor: int, flags: int) -> None:
+def _reopen_file(descriptor: int, flags: int, offset: int) -> None:
     kept_flags = os.O_ACCMODE | os.O_APPEND | os.O_DIRECT | os.O_SYNC
     new_descriptor = os.open(_DESCRIPTOR_DIRECTORY / str(descriptor), flags & kept_flags)
     try:
-        os.lseek(new_descriptor, os.lseek(descriptor, 0, os.SEEK_CUR), os.SEEK_SET)
+        os.lseek(new_descriptor, offset, os.SEEK_SET)
         os.dup2(new_descriptor, descriptor, inheritable=os.get_inheritable(descriptor))
     finally:
         os.close(new_descriptor)
