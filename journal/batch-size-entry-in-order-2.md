@@ -13,6 +13,8 @@ rows of existing jobs.
 
 **Test.** `tests/loader/test_schedule_limits.py::test_order_version_2_refuses_an_entry_that_changes_earlier_steps`
 
-**Still open for weights.** An entry inside a round postpones that round's rebalance. In a packed mixture, an entry at one of 47 steps changed
-earlier steps, and at none in order version 3. The released order cannot change. Whether a future round needs a rebalance depends on unread rows, so a refusal
-would have to reject nearly every new entry. `test_a_new_weight_entry_changes_no_earlier_step_of_its_round` is expected to fail in version 2.
+**Weights.** An entry inside a round postpones that round's rebalance. In a packed mixture, an entry at one of 47 steps changed
+earlier steps, and at none in order version 3. Whether a future round needs a rebalance depends on unread rows, so every new entry inside a round
+is refused, unless the resume changes the earlier steps anyway. With `split_count` equal to the batch size, the default from 64 to 4,096, no
+step is inside a round. Giving new entries the rule of version 3 was rejected: a rerun of steps that 0.2 delivered with such an entry would differ.
+`test_a_new_weight_entry_changes_no_earlier_step_of_its_round` and `tests/order/test_future_entries.py` test it.

@@ -106,10 +106,7 @@ def test_a_checkpoint_without_has_ended_stays_ended(arguments, small_index):
     assert compute_shares(resumed.phase.sources) == {}
 
 
-KEPT_ORDER = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job keeps its order")
-
-
-@pytest.mark.parametrize("order_version", [pytest.param(2, marks=KEPT_ORDER), 3])
+@pytest.mark.parametrize("order_version", [2, 3])
 def test_a_new_weight_entry_changes_no_earlier_step_of_its_round(
     arguments, small_index, monkeypatch, order_version
 ):
@@ -126,4 +123,9 @@ def test_a_new_weight_entry_changes_no_earlier_step_of_its_round(
     }
     (_, checkpoint), (expected, _) = run_mixture(1, 2), run_mixture(1, 16)
     skip_steps(arguments, checkpoint, None)
-    assert run_mixture({0: 1, 18: 2}, 16)[0] == expected
+    entry_step = 18
+    if order_version == 2:
+        with pytest.raises(ConfigurationError, match="Move it to step 24, or add it when the job"):
+            run_mixture({0: 1, entry_step: 2}, 16)
+        entry_step = 24
+    assert run_mixture({0: 1, entry_step: 2}, 16)[0] == expected

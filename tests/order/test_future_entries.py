@@ -1,11 +1,13 @@
-"""In order version 3, an entry of a schedule changes no step before its own."""
+"""An entry of a schedule changes no step before its own, or order version 2 refuses it."""
 
 from functools import cache
 
 import pytest
 from msgspec.structs import replace
 
+from exactstream.errors import ConfigurationError
 from exactstream.order.resume import create_initial_state, create_resumed_state
+from exactstream.order.resume_checks import check_new_run
 from tests.order.test_against_model import MAX_BATCH_SIZE, Scenario
 from tests.support.job_changes import add_schedule_entry
 from tests.support.memory_job import MemoryJob, list_items
@@ -43,3 +45,30 @@ def test_an_entry_that_a_resume_adds_or_removes_changes_no_earlier_step(is_packe
         state = create_resumed_state(second, first, state)
         steps += run_steps(scenario, second, state, stop_step - resume_step)[0]
         assert steps == expected[:stop_step], f"seed {seed}"
+
+
+@pytest.mark.parametrize("is_packed", [False, True], ids=["rows", "packed"])
+def test_an_entry_that_order_version_2_accepts_changes_no_earlier_step(is_packed):
+    accepted_count = 0
+    for seed in range(150):
+        scenario = Scenario(seed, is_packed, True, 2)
+        scenario.step, generator = 0, scenario.generator
+        settings = scenario.choose_settings()
+        sources = tuple(replace(source, weight_changes=()) for source in settings.sources)
+        settings = replace(settings, sources=sources)
+        expected, _ = run_steps(scenario, settings, create_initial_state(settings, 2), 20)
+        if len(expected) < 2:
+            continue
+        entry_step = generator.randrange(1, len(expected))
+        scheduled = add_schedule_entry(generator, settings, entry_step, MAX_BATCH_SIZE)
+        resume_step = generator.randrange(entry_step)
+        steps, state = run_steps(scenario, settings, create_initial_state(settings, 2), resume_step)
+        try:
+            check_new_run(scheduled, settings, state)
+        except ConfigurationError:
+            continue
+        accepted_count += 1
+        state = create_resumed_state(scheduled, settings, state)
+        steps += run_steps(scenario, scheduled, state, entry_step - resume_step)[0]
+        assert steps == expected[:entry_step], f"seed {seed}"
+    assert accepted_count > 40

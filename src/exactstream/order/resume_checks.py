@@ -1,11 +1,20 @@
 """Refuses the settings with which a resume would repeat or lose rows."""
 
+from itertools import filterfalse
+
 from msgspec.structs import replace
 
 from exactstream.errors import ConfigurationError
-from exactstream.order.batch_sizes import apply_targets, find_schedule_position
-from exactstream.order.changes import apply_weights, compute_period
+from exactstream.order.batch_sizes import (
+    ScheduleView,
+    apply_targets,
+    create_schedule_view,
+    update_schedule_origin,
+)
+from exactstream.order.changes import apply_weights, compute_period, count_built_items
+from exactstream.order.comparison import find_differing_step
 from exactstream.order.row_changes import has_same_tokenization
+from exactstream.order.schedule import create_next_phase
 from exactstream.order.state import JobSettings, JobState, Phase
 from exactstream.order.token_ranges import SAME_TOKENS_CHECKSUM
 
@@ -25,8 +34,9 @@ def check_new_run(settings: JobSettings, saved: JobSettings, state: JobState) ->
     check_resumable(settings, saved, state)
     _check_token_checksums(settings, saved, state)
     if state.phase.order_version == 2 and settings.is_mixture and saved.is_mixture:
-        state = replace(state, step=find_schedule_position(saved, state).step)
-        _check_future_batch_sizes(apply_targets(settings), apply_targets(saved), state)
+        view = create_schedule_view(settings, update_schedule_origin(settings, saved, state))
+        _check_future_batch_sizes(view.settings, apply_targets(saved), view.state)
+        _check_future_weights(view, apply_targets(saved))
 
 
 def list_shortened_sources(settings: JobSettings, state: JobState) -> list[int]:
@@ -127,3 +137,31 @@ def _check_future_batch_sizes(settings: JobSettings, saved: JobSettings, state: 
             f"step {state.step} changes the steps before it, unless it is a multiple of {period}. "
             "Schedule such a multiple, or add the entry when the job resumes at its step"
         )
+
+
+def _check_future_weights(view: ScheduleView, saved: JobSettings) -> None:
+    """In order version 2, a change inside a round postpones the rebalance at that round's start."""
+    settings, state, consumed_count = view
+    first_item = create_next_phase(state).first_item - consumed_count
+
+    def starts_round(step: int) -> bool:
+        return (first_item + count_built_items(settings, state, step)) % state.split_count == 0
+
+    def list_entry_steps(job: JobSettings) -> set[int]:
+        return {step for s in job.sources for step, _ in s.weight_changes if step > state.step}
+
+    new_steps = list_entry_steps(settings) - list_entry_steps(saved)
+    if (step := min(filterfalse(starts_round, new_steps), default=None)) is None:
+        return
+    # The view's steps are schedule steps, which is what a comparison of fixed sizes assumes.
+    fixed_state = replace(state, phase=replace(state.phase, schedule_origin=None))
+    old, new = (replace(job, batch_size_targets=()) for job in (saved, settings))
+    if find_differing_step(old, new, fixed_state, range(state.step, step), step) is not None:
+        return  # Another change is meant to give those steps other rows.
+    next_step = next(filter(starts_round, range(step, step + state.split_count)), None)
+    remedy = "Add" if next_step is None else f"Move it to step {next_step}, or add"
+    raise ConfigurationError(
+        f"this mixture keeps order version 2, in which the new weight entry at step {step} can "
+        f"change earlier steps, because it is inside a round of split_count={state.split_count} "
+        f"rows. {remedy} it when the job resumes at step {step}"
+    )
