@@ -127,7 +127,7 @@ def distribute_event(event, ranks: list[int], world_size: int) -> Iterator[tuple
         changes = {"rank": rank, "world_size": world_size} if isinstance(event, RunJoined) else {}
         if isinstance(event, BatchReceived):
             changes = {"row_count": len(indices[rank]), "max_rank_row_count": max_row_count}
-            for name in ("row_ids", "split_ids", "digests"):
+            for name in ("row_ids", "split_ids", "digests", "slots"):
                 changes[name] = [getattr(event, name)[index] for index in indices[rank]]
         yield rank, replace(event, **changes)
 

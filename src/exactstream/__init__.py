@@ -24,6 +24,7 @@ _LAZY_MODULES = {
     "loader": ("Loader",),
     "metrics": ("LoaderMetrics", "Stall"),
     "options": (
+        "BalanceOptions",
         "ElasticBatchSize",
         "LoaderOptions",
         "PackingOptions",
@@ -57,6 +58,7 @@ if TYPE_CHECKING:
     from exactstream.loader import Loader
     from exactstream.metrics import LoaderMetrics, Stall
     from exactstream.options import (
+        BalanceOptions,
         ElasticBatchSize,
         LoaderOptions,
         PackingOptions,
@@ -87,6 +89,7 @@ else:
 
 __all__ = [
     "BadRow",
+    "BalanceOptions",
     "Batch",
     "Checkpoint",
     "CheckpointError",

@@ -14,7 +14,7 @@ from exactstream.batch import Batch, find_boundary
 from exactstream.checkpoint.records import Checkpoint, encode_metadata
 from exactstream.errors import ConfigurationError
 from exactstream.metrics import LoaderMetrics
-from exactstream.options import BatchSizes, LoaderOptions, PackingOptions, Source
+from exactstream.options import BalanceOptions, BatchSizes, LoaderOptions, PackingOptions, Source
 from exactstream.order.state import JobSettings
 from exactstream.order.steps import StepBoundary
 from exactstream.runtime import configuration, misuse
@@ -77,6 +77,8 @@ class Loader:
             for it to end, and raises `CoordinationError` after `live_run_seconds`.
         columns: The fields to read. The default is all.
         packing: If set, a batch holds `PackedSequence` objects instead of rows.
+        balance: Assigns each step's items to the ranks by cost. By default, only their counts are
+            balanced.
         options: Prefetch, transform, timeout, storage and retention settings.
 
     Raises:
@@ -123,6 +125,7 @@ class Loader:
         supersede: bool = False,
         columns: Sequence[str] | None = None,
         packing: PackingOptions | None = None,
+        balance: BalanceOptions | None = None,
         options: LoaderOptions = _DEFAULT_OPTIONS,
     ) -> None:
         saves_checkpoints = checkpoint_location is not None and not read_only
@@ -164,6 +167,7 @@ class Loader:
                 options,
                 transform=transform,
                 collate=collate,
+                balance=balance,
                 prefetch_rows=prefetch_rows,
                 checkpoint_location=checkpoint_location,
                 saves_checkpoints=saves_checkpoints,
@@ -250,7 +254,8 @@ class Loader:
         if (entry := self._run.delivery.take_step()) is None:
             self._is_exhausted = True
             raise StopIteration
-        batch = Batch(entry.step, entry.collated, self._batch_owner, reference)
+        batch_format = self._resources.batch_format
+        batch = Batch(entry.step, entry.collated, batch_format, self._batch_owner, reference)
         # No call may follow: the interpreter runs signal handlers only at calls and in loops.
         self._last_batch_boundary = batch._boundary
         self._run.delivery.boundary_before_step = None

@@ -83,6 +83,11 @@ class LoaderMetrics:
         slow_transform_count: The transform calls that were seen running for over a second.
         reread_byte_count: The part of `bytes_read` that a larger `max_bytes` would have saved.
         token_counts: With packing, the tokens of the consumed steps by source, without padding.
+        idle_fraction: The share of all ranks' time, in this run's delivered steps, that they wait
+            for the rank with the costliest batch. The costs are those of `balance`, or else 1 for
+            each row. None before the first step.
+        received_byte_count: The items that other workers have sent to this one.
+        relayed_byte_count: The part of that which passed through the coordinator.
         stall: What the whole job is waiting for, or None. It can be a few seconds old.
     """
 
@@ -108,6 +113,9 @@ class LoaderMetrics:
     slow_transform_count: int = 0
     reread_byte_count: int = 0
     token_counts: dict[str, int] = field(default_factory=dict, hash=False)
+    idle_fraction: float | None = None
+    received_byte_count: int = 0
+    relayed_byte_count: int = 0
     stall: Stall | None = None
 
 

@@ -3,7 +3,7 @@
 import os
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass, field, fields
-from typing import Any
+from typing import Any, Literal
 
 from exactstream.errors import ConfigurationError, redact_locations
 from exactstream.storage import Location, StorageOptions
@@ -160,6 +160,47 @@ class PackingOptions:
         check_integer("padding_token_id", self.padding_token_id, -_MAX_INT32, _MAX_INT32)
         if self.separator_token_id is not None:
             check_integer("separator_token_id", self.separator_token_id, -_MAX_INT32, _MAX_INT32)
+
+
+@dataclass(frozen=True, kw_only=True)
+class BalanceOptions:
+    """Assigns each step's items to the ranks by cost. It changes no step, only who gets which item.
+
+    A packed fragment of n tokens costs `n + attention_cost * n * n`, and a sequence as much as its
+    fragments and its padding. An unpacked row costs the same, with its `row_cost` as n.
+
+    Attributes:
+        unit: None keeps the ranks' item counts within one of each other. "row" gives a rank any
+            number of rows or sequences. "fragment" does so with the fragments of packed sequences,
+            and omits their padding; the model must then honor document boundaries.
+        row_cost: Maps an entry of `batch.rows` to its size, such as its token count. The default
+            is 1 for an unpacked row. With packing, it replaces the formula above. It runs in a
+            background thread, must not modify the row, and must depend on nothing else.
+        attention_cost: For a transformer, about `1 / (12 * hidden_size)`.
+        max_microbatch_tokens: Divides each batch into microbatches of at most this many tokens,
+            equally many on all ranks. Without packing, it bounds the sum of `row_cost`.
+
+    Raises:
+        ConfigurationError: A value has the wrong type or is out of range.
+
+    Example:
+        BalanceOptions(unit="fragment", attention_cost=1 / 49152, max_microbatch_tokens=16384)
+    """
+
+    unit: Literal["row", "fragment"] | None = None
+    row_cost: Callable[[Any], float] | None = None
+    attention_cost: float = 0.0
+    max_microbatch_tokens: int | None = None
+
+    def __post_init__(self) -> None:
+        if self.unit not in (None, "row", "fragment"):
+            raise ConfigurationError(f"unit must be None, 'row' or 'fragment', got {self.unit!r}")
+        if not (self.row_cost is None or callable(self.row_cost)):
+            raise ConfigurationError(f"row_cost must be callable, got {self.row_cost!r}")
+        attention_cost = check_number("attention_cost", self.attention_cost, 0, 1e6)
+        token_count = check_optional_count("max_microbatch_tokens", self.max_microbatch_tokens)
+        object.__setattr__(self, "attention_cost", attention_cost)
+        object.__setattr__(self, "max_microbatch_tokens", token_count)
 
 
 @dataclass(frozen=True, kw_only=True)

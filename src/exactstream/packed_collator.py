@@ -9,9 +9,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from exactstream.errors import ConfigurationError
-from exactstream.order.packing import PackedSequence
+from exactstream.order.packing import PackedFragment, PackedSequence
 from exactstream.order.token_fields import IGNORED_LABEL, LABELS_FIELD, choose_dtype
-from exactstream.validation import check_type
+from exactstream.validation import check_integer, check_type
 
 # Hugging Face models ignore the document boundaries in `position_ids` if they get a mask.
 _OMITTED_FIELDS = {LABELS_FIELD, "attention_mask"}
@@ -39,7 +39,10 @@ class PackedCollator:
             and torchtitan, and the last is `next_token_id`. If False, the model shifts the labels,
             as Hugging Face models do.
         flatten: Whether to concatenate the sequences to the shape `(1, token_count)`, which the
-            variable-length kernels of linear attention require.
+            variable-length kernels of linear attention require. The fragments of
+            `BalanceOptions(unit="fragment")` are always concatenated.
+        pad_to_multiple_of: A concatenated batch ends with the padding that makes its token count a
+            multiple of this. With `max_microbatch_tokens`, that limit gives a fixed shape.
         return_tensors: "pt" for PyTorch tensors, or "np" for NumPy arrays.
 
     Example:
@@ -52,11 +55,13 @@ class PackedCollator:
     # It is off because a dense attention mask, as in `sdpa`, then costs `sequence_count` times as
     # much. Turn it on for models with linear attention. See journal/trainer-inputs.md.
     flatten: bool = False
+    pad_to_multiple_of: int = 1
     return_tensors: Literal["pt", "np"] = "pt"
 
     def __post_init__(self) -> None:
         check_type("shift_labels", self.shift_labels, bool)
         check_type("flatten", self.flatten, bool)
+        check_integer("pad_to_multiple_of", self.pad_to_multiple_of, 1)
         if self.return_tensors not in ("pt", "np"):
             raise ConfigurationError(
                 f"return_tensors must be 'pt' or 'np', got {self.return_tensors!r}"
@@ -68,13 +73,20 @@ class PackedCollator:
         Raises:
             ConfigurationError: An item is no `PackedSequence`, or lacks another one's field.
         """
-        arrays, is_start = stack_sequences(sequences)
+        _check_sequences(sequences)
+        lengths = [len(sequence.token_ids) for sequence in sequences]
+        is_flat = self.flatten or any(type(sequence) is PackedFragment for sequence in sequences)
+        if is_flat and (padding_count := -sum(lengths) % self.pad_to_multiple_of):
+            sequences = [*sequences, PackedSequence.create_padding(padding_count)]
+            lengths.append(padding_count)
+        arrays, is_start = _concatenate_sequences(sequences)
         arrays["labels"][is_start] = IGNORED_LABEL
         if self.shift_labels:
-            arrays["labels"] = shift_left(arrays["labels"], map(get_next_label, sequences))
-        if self.flatten:
-            arrays = {name: array.reshape(1, -1) for name, array in arrays.items()}
-            is_start = is_start.reshape(1, -1)
+            arrays["labels"] = np.roll(arrays["labels"], -1)
+            arrays["labels"][np.cumsum(lengths) - 1] = list(map(get_next_label, sequences))
+        shape = (1, -1) if is_flat else _get_stacked_shape(sequences)
+        arrays = {name: array.reshape(shape) for name, array in arrays.items()}
+        is_start = is_start.reshape(shape)
         arrays["position_ids"] = compute_positions(is_start)
         offsets = _compute_segment_offsets(is_start).astype(np.int32)
         scalars = {}
@@ -94,14 +106,46 @@ def stack_sequences(
     sequences: Sequence[PackedSequence],
 ) -> tuple[dict[str, NDArray[Any]], NDArray[np.bool_]]:
     """Return the fields with `input_ids` and unshifted `labels`, and the mask of segment starts."""
+    _check_sequences(sequences)
+    arrays, is_start = _concatenate_sequences(sequences)
+    shape = _get_stacked_shape(sequences)
+    return {name: array.reshape(shape) for name, array in arrays.items()}, is_start.reshape(shape)
+
+
+def count_targets(sequence: PackedSequence) -> tuple[int, int]:
+    """Count the labels other than -100 without `shift_labels`, and those that it adds."""
+    *starts, stop = sequence.document_boundaries
+    is_target = sequence.fields.get(LABELS_FIELD, sequence.token_ids)[:stop] != IGNORED_LABEL
+    if "loss_mask" in sequence.fields:
+        is_target &= sequence.fields["loss_mask"][:stop] != 0
+    is_target[starts] = False
+    return int(np.count_nonzero(is_target)), int(get_next_label(sequence) != IGNORED_LABEL)
+
+
+def _get_stacked_shape(sequences: Sequence[PackedSequence]) -> tuple[int, int]:
+    if len(lengths := {len(sequence.token_ids) for sequence in sequences}) > 1:
+        raise ConfigurationError(
+            f"a batch with a row for each sequence needs one length, got {sorted(lengths)}"
+        )
+    return len(sequences), lengths.pop()
+
+
+def _check_sequences(sequences: Sequence[PackedSequence]) -> None:
     if not sequences or not all(isinstance(item, PackedSequence) for item in sequences):
         raise ConfigurationError(
             "PackedCollator needs one or more PackedSequence objects, got "
             f"{sorted({type(item).__name__ for item in sequences})}. Set Loader(packing=...), "
             "and use PackedSequence.create_padding for padding_row"
         )
-    arrays = _stack_fields(sequences)
-    arrays["input_ids"] = np.array([sequence.token_ids for sequence in sequences], np.int64)
+
+
+def _concatenate_sequences(
+    sequences: Sequence[PackedSequence],
+) -> tuple[dict[str, NDArray[Any]], NDArray[np.bool_]]:
+    """Like `stack_sequences`, but with one dimension."""
+    arrays = _concatenate_fields(sequences)
+    token_ids = [sequence.token_ids for sequence in sequences]
+    arrays["input_ids"] = np.concatenate(token_ids, dtype=np.int64, casting="unsafe")
     columns = [s.fields.get(LABELS_FIELD, s.token_ids) for s in sequences]
     for column in map(np.asarray, columns):
         if (
@@ -112,11 +156,12 @@ def stack_sequences(
                 "PackedCollator needs integer labels, got fractions, NaN or infinity. Return such "
                 f"values in a field with another name, and {IGNORED_LABEL} for an ignored label"
             )
-    labels = np.array(columns, np.int64)
-    length, is_start = labels.shape[1], np.zeros(labels.shape, np.bool_)
-    for index, sequence in enumerate(sequences):
-        labels[index, length - sequence.padding_token_count :] = IGNORED_LABEL
-        is_start[index, [start for start in sequence.document_boundaries if start < length]] = True
+    labels = np.concatenate(columns, dtype=np.int64, casting="unsafe")
+    is_start, stop = np.zeros(len(labels), np.bool_), 0
+    for sequence, length in zip(sequences, map(len, token_ids), strict=True):
+        start, stop = stop, stop + length
+        labels[stop - sequence.padding_token_count : stop] = IGNORED_LABEL
+        is_start[[start + i for i in sequence.document_boundaries if i < length]] = True
     if "loss_mask" in arrays:
         labels[arrays["loss_mask"] == 0] = IGNORED_LABEL
     return arrays | {"labels": labels}, is_start
@@ -145,7 +190,7 @@ def _compute_segment_offsets(is_start: NDArray[np.bool_]) -> NDArray[np.int64]:
     return np.flatnonzero(np.append(is_start, True))
 
 
-def _stack_fields(sequences: Sequence[PackedSequence]) -> dict[str, NDArray[Any]]:
+def _concatenate_fields(sequences: Sequence[PackedSequence]) -> dict[str, NDArray[Any]]:
     examples = {name: values for s in sequences for name, values in s.fields.items()}
     arrays = {}
     for name in sorted(examples.keys() - _OMITTED_FIELDS):
@@ -154,7 +199,11 @@ def _stack_fields(sequences: Sequence[PackedSequence]) -> dict[str, NDArray[Any]
                 f"row ID {row_ids[0]} lacks the field {name!r}, which other sequences of its batch "
                 "have. Return that field from the transform of every source"
             )
-        padding = np.zeros_like(examples[name])
-        columns = [sequence.fields.get(name, padding) for sequence in sequences]
-        arrays[name] = np.stack(columns, dtype=choose_dtype(name, columns), casting="unsafe")
+        columns = [
+            s.fields[name]
+            if name in s.fields
+            else np.zeros_like(examples[name], shape=len(s.token_ids))
+            for s in sequences
+        ]
+        arrays[name] = np.concatenate(columns, dtype=choose_dtype(name, columns), casting="unsafe")
     return arrays

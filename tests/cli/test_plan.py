@@ -1,24 +1,9 @@
-import random
-
 import numpy as np
 import pytest
 
 from exactstream import TokenFileOptions, build_index
-from exactstream.order.balance import compute_balance
 from tests.support.consume_job import ConsumeJob
 from tests.support.loader_jobs import create_corpus
-
-
-def test_balance_equals_a_count_of_every_step():
-    generator = random.Random(0)
-    for _ in range(500):
-        batch_size, split_count, world_size = (generator.randint(1, 40) for _ in range(3))
-        owners = np.arange(batch_size * split_count) % split_count % world_size
-        counts = np.array(
-            [np.bincount(step, minlength=world_size) for step in owners.reshape(-1, batch_size)]
-        )
-        expected = (counts.min(), counts.max(), counts.mean() / counts.max(axis=1).mean())
-        assert compute_balance(batch_size, split_count, world_size) == pytest.approx(expected)
 
 
 def test_plan_predicts_a_run(tmp_path, cli):
@@ -35,11 +20,11 @@ def test_plan_predicts_a_run(tmp_path, cli):
     )
 
 
-def test_plan_warns_of_idle_ranks_and_uneven_batches(tmp_path, cli):
+def test_plan_warns_of_uneven_batches(tmp_path, cli):
     index_location = ConsumeJob(tmp_path).generate_source().index_locations["default"]
     output = cli.get_text("plan", index_location, "--global-batch-size=64", "--workers", 60, 100)
     assert "8 steps per epoch, 64 splits" in output
-    assert "uneven with 60 workers" in output and "36 of 100 ranks never get a row" in output
+    assert "uneven with 60 workers" in output and "uneven with 100 workers" in output
 
 
 def test_plan_covers_packed_mixtures_and_warns_of_rereads(tmp_path, cli):

@@ -140,8 +140,9 @@ def run_job(arguments, world_size, step_count=None):
             columns = [batch.split_ids, batch.row_ids, map(describe_row, batch.rows)]
             if isinstance(arguments["index_location"], dict):
                 columns += [batch.source_names, batch.source_epochs]
-            steps[batch.step] += ([*item, batch.epoch] for item in zip(*columns, strict=True))
-    return [[step, sorted(items, key=lambda item: item[0])] for step, items in steps.items()]
+            items = ([*item, batch.epoch] for item in zip(*columns, strict=True))
+            steps[batch.step] += zip(batch.split_ids, batch.slots, items, strict=True)
+    return [[step, [item for _, _, item in sorted(items)]] for step, items in steps.items()]
 
 
 def describe_bad_rows(checkpoint_location, fields=BAD_ROW_FIELDS):

@@ -4,7 +4,7 @@ import socket
 from collections import defaultdict
 from concurrent.futures import Future, ThreadPoolExecutor
 
-from exactstream.coordination.messages import CursorReport, Heartbeat, RunSettings
+from exactstream.coordination.messages import CursorReport, Heartbeat, Leave, RunSettings
 from exactstream.coordination.transport.network import NetworkThread
 from exactstream.coordination.transport.rendezvous import Rendezvous, StoreRendezvous
 from exactstream.coordination.worker import WorkerListener
@@ -79,4 +79,4 @@ class LoopbackRun:
 
     def close(self):
         with ThreadPoolExecutor() as executor:
-            list(executor.map(lambda worker: worker.network.close(0, None), self.workers))
+            list(executor.map(lambda worker: worker.network.close(Leave(0), None), self.workers))

@@ -35,7 +35,7 @@ def collect_stall(heartbeats, exited_worker=None, seconds=4, healthy_times=()):
     for now in range(seconds):
         for member, heartbeat in zip(membership.members.values(), heartbeats, strict=True):
             member.heartbeat = Heartbeat(8) if now in healthy_times else heartbeat
-        collector.update_stall(planner, now, overdue_seconds=6)
+        collector.update_stall(planner.list_awaited_workers, now, overdue_seconds=6)
         for worker in membership.members.keys() - {exited_worker}:
             membership.members[worker].receive_time = now
     return collector.stall

@@ -7,6 +7,7 @@ from itertools import islice
 import pytest
 
 from exactstream import Loader, MicrobatchCollator, PackedCollator, TransformFactory
+from exactstream.batch import BatchFormat
 from exactstream.errors import TransformError
 from exactstream.pipeline.collation import Collator
 from tests.support.loader_jobs import create_corpus, wait_until
@@ -92,7 +93,10 @@ def test_wrappers_run_where_their_collate_would(monkeypatch):
     ]:
         microbatched = wrap_in_microbatches(collate)
         for form in (collate, microbatched, pin_results(collate), pin_results(microbatched)):
-            assert Collator(form).runs_in_background is expected
+            assert (
+                Collator(form, BatchFormat.from_arguments(form, None, None)).runs_in_background
+                is expected
+            )
 
 
 def test_factory_with_an_uncopyable_argument_runs_inside_next(arguments, caplog):

@@ -17,7 +17,7 @@ from exactstream import (
 from exactstream.order.state import JobSettings, PackingSettings, SourceSettings
 from tests.support.loader_jobs import create_corpus, list_shuffled_row_ids, run_ranks
 from tests.support.progress import save_progress
-from tests.support.sequential_model import ModelSource, SequentialModel
+from tests.support.sequential_model import ModelSource, SequentialModel, divide_step
 
 SEPARATOR = -1
 IN_PLACE_SEED_COUNT = 12  # Higher seeds read a shuffled copy.
@@ -138,9 +138,10 @@ def test_loader_equals_the_model(tmp_path, is_packed, is_mixture, seed):
         )
         for batches in zip(*rank_batches, strict=True):
             items = take_step(model, batch_size)
-            for rank, batch in enumerate(batches):
+            expected = divide_step(items, [item[2] % world_size for item in items], world_size)
+            for batch, rank_items in zip(batches, expected, strict=True):
                 assert (batch.step, batch.global_row_count) == (step, len(items))
-                assert describe_batch(batch) == [i for i in items if i[2] % world_size == rank]
+                assert describe_batch(batch) == rank_items
             step += 1
     listed = [(r.source, r.epoch, r.row_id) for r in iterate_bad_rows(tmp_path / "checkpoints")]
     assert sorted(listed) == sorted(

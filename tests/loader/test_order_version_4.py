@@ -111,7 +111,6 @@ def test_split_sequences_do_not_depend_on_the_batch_size(tmp_path, sizes):
     assert read_sequences(sizes) == read_sequences(24)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step can span two rounds")
 @pytest.mark.parametrize("version", [1, 2, 3, 4])
 def test_ranks_differ_by_one_row_after_a_change_of_the_batch_size(
     indexes, tmp_path, monkeypatch, version

@@ -514,3 +514,19 @@ class SequentialModelV1(BaseModel):
 
 
 MODELS = {1: SequentialModelV1, 2: SequentialModelV2, 3: SequentialModelV3, 4: SequentialModel}
+
+
+def divide_step(items, owners, world_size):
+    """Return each rank's items under the default assignment. Both lists are in slot order."""
+    owned = [[i for i, owner in enumerate(owners) if owner == rank] for rank in range(world_size)]
+    fullest_ranks = sorted(range(world_size), key=lambda rank: -len(owned[rank]))
+    larger_ranks = fullest_ranks[: len(items) % world_size]
+    quotas = [len(items) // world_size + (rank in larger_ranks) for rank in range(world_size)]
+    surplus = sorted(
+        i for indices, quota in zip(owned, quotas, strict=True) for i in indices[quota:]
+    )
+    batches = []
+    for indices, quota in zip(owned, quotas, strict=True):
+        received = [surplus.pop(0) for _ in range(quota - len(indices))]
+        batches.append([items[index] for index in sorted(indices[:quota] + received)])
+    return batches

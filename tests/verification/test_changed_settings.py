@@ -33,7 +33,7 @@ def drop_odd_row(log):
     """Shorten a run's last step, which is short anyway, on its only rank."""
     batch = [event for event in log if event["type"] == "batch"][-1]
     index = next(index for index, row_id in enumerate(batch["row_ids"]) if row_id % 2)
-    for name in ("row_ids", "split_ids", "digests"):
+    for name in ("row_ids", "split_ids", "digests", "slots"):
         del batch[name][index]
     for name in ("row_count", "global_row_count", "max_rank_row_count"):
         batch[name] -= 1

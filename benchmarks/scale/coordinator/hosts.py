@@ -86,7 +86,7 @@ class RankZeroHost:
         return os.getpid(), time.process_time() - trainer_seconds, self._initial_memory_bytes
 
     def close(self) -> None:
-        self._network.close(0, None)
+        self._network.close(Leave(0), None)
 
     def _start_network(self, location: str) -> None:
         settings, in_store = self._settings, open_rendezvous(location)

@@ -37,6 +37,7 @@ class RunStatus(Struct, frozen=True):
     stall: Stall | None = None
     consumed_step: int | None = None  # `max_step` without replayed steps. None before format 4.
     stop_step: int | None = None  # Once a worker has ended: the first step that was not trained.
+    idle_fraction: float | None = None  # That of `LoaderMetrics`.
 
     def list_delaying_ranks(self) -> list[int]:
         missing = [rank for pending in self.pending_checkpoints for rank in pending.missing_ranks]

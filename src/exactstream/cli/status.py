@@ -129,6 +129,8 @@ def _describe_run(run: RunStatus) -> list[tuple[str, str]]:
             str(run.min_step) if is_aligned else f"{run.min_step} to {run.max_step}",
         ),
     ]
+    if run.idle_fraction is not None:
+        rows.append(("Idle ranks", f"{run.idle_fraction:.1%} of the time, for uneven batches"))
     rank_lists = {
         "Ranks behind the others": run.slowest_ranks,
         "Ranks waiting for own data": run.stalled_ranks,

@@ -66,6 +66,8 @@ from exactstream.errors import (
     TooManyBadRowsError,
     TransformError,
 )
+from exactstream.exchange.messages import ExchangeRequest
+from exactstream.exchange.planner import ExchangePlanner
 from exactstream.options import TimeoutOptions
 from exactstream.order.events import Message, SequencerEvent
 
@@ -118,6 +120,7 @@ class Coordinator:
         self._planner: AuditedPlanner | None = None
         self._collector: CheckpointCollector | None = None
         self._departures: Departures | None = None
+        self._exchange: ExchangePlanner | None = None
         self._replay_collector: ReplayCollector | None = None
         self._reassigned_workers: set[int] = set()  # Their events are still for an earlier planner.
         self._unsampled_names: tuple[str, ...] = ()  # Of the current `ResumePoint`.
@@ -194,11 +197,12 @@ class Coordinator:
             self.abort_run(refusal)
         self.remove_exited_workers(now, is_urgent=False)
         self._departures.check_confirmation()
+        self._departures.check_exchange()
         self._advance_run()
         if self._planner:
             self._planner.auditor.router.check_timers(now)
             overdue_seconds = get_overdue_seconds(self._timeouts)
-            self._stall_collector.update_stall(self._planner, now, overdue_seconds)
+            self._stall_collector.update_stall(self._list_awaited_workers, now, overdue_seconds)
         if self._status_time is None or now - self._status_time >= STATUS_SECONDS:
             self._status_time = now
             if self._writer and not self._writer.unfinished_status_count:
@@ -279,7 +283,8 @@ class Coordinator:
             self._settings,
             self._writer.run_log.run_number,
             self.membership,
-            self._planner,
+            self._planner.start.step,
+            self._list_awaited_workers,
             self._collector.list_pending(now),
             self.error,
             now - get_idle_timeout_seconds(self._timeouts),
@@ -350,6 +355,8 @@ class Coordinator:
             self._replay_collector.reports[member.worker] = message
         elif isinstance(message, ReassignmentReply):
             self._reassigned_workers.discard(member.worker)
+        elif isinstance(message, ExchangeRequest) and self._exchange:
+            self._exchange.handle_message(member.worker, message)
         elif isinstance(message, SequencerEvent) and self._planner:
             if member.worker not in self._reassigned_workers:
                 self._planner.handle_event(member.worker, message)
@@ -403,8 +410,15 @@ class Coordinator:
         if self._replay_collector and (reports := self._replay_collector.reports):
             return self._settings.describe_workers(self._settings.list_missing_workers(reports))
         if self._planner:
-            return self._settings.describe_workers(self._planner.list_awaited_workers())
+            return self._settings.describe_workers(self._list_awaited_workers())
         return self._start.describe_awaited()
+
+    def _list_awaited_workers(self) -> list[int]:
+        """Return those that delay the next confirmation, unless all waits are for the exchange."""
+        assert self._planner and self._exchange
+        heartbeats = [member.heartbeat for member in self.membership.members.values()]
+        waits = [h.is_waiting_for_items for h in heartbeats if h.is_waiting_for_peers]
+        return (self._exchange if waits and all(waits) else self._planner).list_awaited_workers()
 
     def _start_run(self, point: ResumePoint) -> None:
         self._unsampled_names = point.unsampled_names
@@ -427,8 +441,20 @@ class Coordinator:
         self._collector = CheckpointCollector(
             settings, self._planner, self._timeouts.checkpoint_seconds, send_message
         )
+        self._exchange = ExchangePlanner(
+            settings.balance,
+            point.state.split_count,
+            settings.world_size,
+            settings.replica_count,
+            send_message,
+        )
         self._departures = Departures(
-            settings, self.membership, self._planner, self._collector, self._stop_collector
+            settings,
+            self.membership,
+            self._planner,
+            self._collector,
+            self._stop_collector,
+            self._exchange,
         )
         self._replay_collector = ReplayCollector(settings, self._planner) if point.replay else None
 

@@ -8,10 +8,12 @@ import msgspec
 import xxhash
 
 from exactstream import errors
+from exactstream.assignment.settings import BalanceSettings
 from exactstream.checkpoint.bad_rows import BadRowChunk
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.checkpoint.skip_replay import ReplayTask
 from exactstream.checkpoint.status import RunStatus
+from exactstream.exchange.messages import ExchangeEvent, ExchangeRequest
 from exactstream.metrics import Stall
 from exactstream.order.events import Message, PlannerEvent, SequencerEvent
 from exactstream.order.state import BlockRecords, JobSettings, JobState, SourceCursors
@@ -51,6 +53,7 @@ class RunSettings(msgspec.Struct, frozen=True):
     requested_checkpoint_id: str | None = None
     constructor_error: ErrorDescription | None = None  # If set, `job` is `NO_JOB`.
     index_locations: tuple[bytes, ...] = ()  # Of `job.sources`, if rank 0 selects their builds.
+    balance: BalanceSettings | None = None
 
     @property
     def worker_count(self) -> int:
@@ -121,6 +124,8 @@ class Heartbeat(Message, frozen=True):
     # The step, slot and phase index before which this worker can report no further checkpoint.
     oldest_boundary: tuple[int, int, int | None] = (0, 0, 0)
     has_iterated: bool = False  # If so, `load_state_dict` can no longer restart the worker.
+    is_waiting_for_items: bool = False  # The wait for peers is for the exchange.
+    idle_fraction: float | None = None  # That of `LoaderMetrics`.
 
 
 class Reconnection(Message, frozen=True):
@@ -164,10 +169,14 @@ class ReassignmentReply(Message, frozen=True):
 
 
 class Leave(Message, frozen=True):
-    """The worker will exit once the rounds that it has consumed are confirmed for the others."""
+    """The worker will exit once the others have what they need for the steps that it has consumed.
+
+    That is the confirmation of `required_round`, and their items before `required_step`.
+    """
 
     required_round: int
     error: ErrorDescription | None = None
+    required_step: int = 0
 
 
 class RestartVote(Message, frozen=True):
@@ -296,6 +305,7 @@ WorkerMessage = (
     | ReplayReport
     | ReassignmentReply
     | SequencerEvent
+    | ExchangeRequest
 )
 CoordinatorMessage = (
     Rejection
@@ -317,4 +327,5 @@ CoordinatorMessage = (
     | StopQuery
     | StopDecision
     | PlannerEvent
+    | ExchangeEvent
 )

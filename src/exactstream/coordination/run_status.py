@@ -10,14 +10,14 @@ from exactstream.checkpoint.status import PendingCheckpointStatus, RunStatus
 from exactstream.coordination.membership import Member, Membership
 from exactstream.coordination.messages import ErrorDescription, RunSettings
 from exactstream.metrics import Stall
-from exactstream.order.planner import Planner
 
 
 def create_run_status(
     settings: RunSettings,
     run_number: int,
     membership: Membership,
-    planner: Planner,
+    start_step: int,
+    list_awaited_workers: Callable[[], list[int]],
     pending_checkpoints: list[PendingCheckpointStatus],
     error: ErrorDescription | None,
     idle_cutoff_time: float,
@@ -33,7 +33,7 @@ def create_run_status(
         is_idle = member.receive_time < idle_cutoff_time
         return not member.leave and (is_idle or not member.channel.connection)
 
-    steps = [max(planner.start.step, member.heartbeat.step) for member in members]
+    steps = [max(start_step, member.heartbeat.step) for member in members]
     min_step, max_step = min(steps), max(steps)
     stall = None if error or all(member.leave for member in members) else stall
     stalls = membership.list_stalls() if stall else {}
@@ -53,7 +53,7 @@ def create_run_status(
         max_step=max_step,
         slowest_ranks=select_ranks(is_behind),
         stalled_ranks=settings.get_ranks(w for w in stalls if stalls[w].is_in_pipeline),
-        awaited_ranks=settings.get_ranks(planner.list_awaited_workers() if is_waiting else []),
+        awaited_ranks=settings.get_ranks(list_awaited_workers() if is_waiting else []),
         disconnected_ranks=select_ranks(lambda m: m.has_exited or is_disconnected(m)),
         closed_ranks=select_ranks(lambda member: member.leave and not member.has_exited),
         pending_checkpoints=pending_checkpoints,
@@ -61,6 +61,7 @@ def create_run_status(
         stall=stall,
         consumed_step=max(member.heartbeat.consumed_step for member in members),
         stop_step=_find_stop_step(members),
+        idle_fraction=membership.members[0].heartbeat.idle_fraction,
     )
     ranks = {0, *status.list_delaying_ranks()}
     hosts: defaultdict[int, set[str]] = defaultdict(set)  # A rank's replicas can be on several.

@@ -2,12 +2,12 @@
 
 import logging
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import replace
 
 from exactstream.coordination.membership import Membership
 from exactstream.coordination.messages import RunSettings
 from exactstream.metrics import Stall
-from exactstream.order.planner import Planner
 
 # The time in which all live workers report a stall, or its end, and answer a `HeartbeatRequest`.
 _CONFIRMATION_SECONDS = 1.9
@@ -32,9 +32,11 @@ class StallCollector:
         self._start_time = self._kind_time = self._onset_time = self._expiry_time = 0.0
         self._logged_causes: set[str] = set()
 
-    def update_stall(self, planner: Planner, now: float, overdue_seconds: float) -> None:
+    def update_stall(
+        self, list_awaited: Callable[[], list[int]], now: float, overdue_seconds: float
+    ) -> None:
         """A worker from which nothing has arrived for `overdue_seconds` counts as unresponsive."""
-        if stall := self._find_confirmed_stall(planner, now, overdue_seconds):
+        if stall := self._find_confirmed_stall(list_awaited, now, overdue_seconds):
             if self.stall is None:
                 self._onset_time = now - stall.seconds
             self.stall = replace(stall, seconds=now - self._onset_time)
@@ -52,7 +54,7 @@ class StallCollector:
             logger.log(logging.INFO if is_ordinary else logging.WARNING, "Stall: %s", stall)
 
     def _find_confirmed_stall(
-        self, planner: Planner, now: float, overdue_seconds: float
+        self, list_awaited: Callable[[], list[int]], now: float, overdue_seconds: float
     ) -> Stall | None:
         if not (stalls := self._membership.list_stalls()):
             self._kind = None
@@ -66,7 +68,7 @@ class StallCollector:
         seconds = max(stall.seconds for stall in stalls.values())
         if silent and self._kind:
             stalls = dict.fromkeys(silent, Stall("rank", seconds, "does not answer"))
-        elif not (stalls := self._select_causes(stalls, planner, seconds)):
+        elif not (stalls := self._select_causes(stalls, list_awaited, seconds)):
             self._kind = "unknown"
             return None
         stall = self._summarize_stalls(stalls)
@@ -75,7 +77,7 @@ class StallCollector:
         return stall if now - self._kind_time >= _CONFIRMATION_SECONDS else None
 
     def _select_causes(
-        self, stalls: dict[int, Stall], planner: Planner, seconds: float
+        self, stalls: dict[int, Stall], list_awaited: Callable[[], list[int]], seconds: float
     ) -> dict[int, Stall]:
         """Return the stalls, by worker, that are not the effect of another worker's."""
         if in_pipeline := {w: stall for w, stall in stalls.items() if stall.is_in_pipeline}:
@@ -85,7 +87,7 @@ class StallCollector:
         stalls = {w: stall for w, stall in stalls.items() if members[w].heartbeat.step == min_step}
         if any(stall.cause == "rank" for stall in stalls.values()):
             stall = Stall("rank", seconds, "has not prefetched the next step")
-            return dict.fromkeys(planner.list_awaited_workers(), stall)
+            return dict.fromkeys(list_awaited(), stall)
         # In lock-step, the healthy ranks all wait in the same collective call.
         counts = Counter(stall.subject for stall in stalls.values())
         min_count = min(counts.values())

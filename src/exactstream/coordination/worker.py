@@ -57,6 +57,7 @@ from exactstream.errors import (
     TooManyBadRowsError,
     TransformError,
 )
+from exactstream.exchange.messages import ExchangeEvent, ExchangeRequest
 from exactstream.metrics import Stall
 from exactstream.options import TimeoutOptions
 from exactstream.order.events import (
@@ -100,6 +101,12 @@ class WorkerListener(Protocol):
     def get_heartbeat(self) -> Heartbeat: ...
 
 
+class ExchangeListener(Protocol):
+    def handle_message(self, message: ExchangeEvent) -> None: ...
+
+    def handle_shutdown(self, reason: str) -> None: ...
+
+
 class WorkerSession:
     """Joins one run and stays in it. `now` is a monotonic time in seconds.
 
@@ -132,6 +139,7 @@ class WorkerSession:
         self.marker_name = ""  # The transport looks for it, clears it, and calls `confirm_marker`.
         self.start_hint = ""  # A possible cause for the error at `join_seconds`.
         self.stall: Stall | None = None  # That of the job.
+        self.exchange: ExchangeListener | None = None
         self._reported_cause: str | None = None
         self._settings = settings
         self._join = Join(PROTOCOL_VERSION, "", worker, nonce, settings, host_name)
@@ -217,6 +225,10 @@ class WorkerSession:
                 self.channel.send_message(event)
             else:
                 self._held_events.append(event)
+
+    def send_exchange_message(self, message: ExchangeRequest) -> None:
+        if not self._final_error:
+            self.channel.send_message(message)
 
     def report_cursors(self, report: CursorReport) -> None:
         if self._final_error:
@@ -314,6 +326,8 @@ class WorkerSession:
             if isinstance(message, Confirmation):
                 self.confirmed_round = message.confirmed_round
             self._listener.handle_event(message)
+        elif isinstance(message, ExchangeEvent) and self.exchange:
+            self.exchange.handle_message(message)
         elif isinstance(message, Assignment):
             self._handle_assignment(message)
         elif isinstance(message, Reassignment):
@@ -363,6 +377,8 @@ class WorkerSession:
         self._confirmation_end = self._confirmation_end or reason
         self._refuse_checkpoints(CheckpointError(f"the checkpoint was refused: {reason}"))
         self.stop_participant.set_decision(None)
+        if self.exchange:
+            self.exchange.handle_shutdown(reason)
         if self._leave_time is not None:
             self.finish_session(None)
 
@@ -419,7 +435,8 @@ class WorkerSession:
 
     def _find_timeout(self, heartbeat: Heartbeat, now: float) -> Exception | None:
         awaits_samples = self._is_delivering and not self.delivery_event.is_set()
-        if heartbeat.is_waiting_for_peers and self._confirmation_end and not awaits_samples:
+        awaits_round = heartbeat.is_waiting_for_peers and not heartbeat.is_waiting_for_items
+        if awaits_round and self._confirmation_end and not awaits_samples:
             return CoordinationError(
                 f"step {heartbeat.step} cannot be confirmed: {self._confirmation_end}"
             )

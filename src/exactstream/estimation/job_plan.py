@@ -29,7 +29,6 @@ class WorldPlan(StoreLoad):
 
     world_size: int
     global_batch_size: int
-    idle_rank_count: int
     min_rank_row_count: int
     max_rank_row_count: int
     utilization: float
@@ -81,15 +80,10 @@ def compute_plan(index: Index | Sequence[Index], request: PlanRequest) -> JobPla
             f"{last_change}"
         )
     for world in worlds:
-        if world.idle_rank_count:
+        if world.utilization < MIN_UTILIZATION:
             warnings.append(
-                f"{world.idle_rank_count} of {world.world_size} ranks never get a row, because "
-                f"split_count={split_count}; only the first run can choose split_count"
-            )
-        elif world.utilization < MIN_UTILIZATION:
-            warnings.append(
-                f"batches are uneven with {world.world_size} workers; they are even if "
-                "global_batch_size and split_count are multiples of the worker count"
+                f"batches are uneven with {world.world_size} workers; they are even with "
+                "an elastic batch size, or if global_batch_size is a multiple of the worker count"
             )
         if world.read_amplification > 1:
             warnings.append(
@@ -144,14 +138,13 @@ def _plan_world(
     request = replace(request, global_batch_size=max(job.batch_sizes))
     later_sizes = (n for step, n in job.batch_size_changes if stop_step is None or step < stop_step)
     batch_sizes = {job.global_batch_size, *later_sizes}
-    balances = (compute_balance(size, split_count, world_size) for size in batch_sizes)
+    balances = (compute_balance(size, world_size) for size in batch_sizes)
     min_row_counts, max_row_counts, utilizations = zip(*balances, strict=True)
     memory = predict_memory(sources, request, split_count, world_size)
     store_load = predict_store_load(sources, request, split_count, world_size, step_count, memory)
     return WorldPlan(
         world_size=world_size,
         global_batch_size=max(batch_sizes),
-        idle_rank_count=max(0, world_size - split_count),
         min_rank_row_count=min(min_row_counts),
         max_rank_row_count=max(max_row_counts),
         utilization=min(utilizations),

@@ -24,6 +24,8 @@ _COUNTERS = (
     ("pipeline_cpu_seconds", "pipeline_cpu_seconds", "CPU time of the pipeline process."),
     ("transform_seconds", "transform_seconds", "Duration of finished transform calls."),
     ("slow_transform_count", "slow_transforms", "Transform calls of over a second."),
+    ("received_byte_count", "received_bytes", "Bytes of items received from other workers."),
+    ("relayed_byte_count", "relayed_bytes", "Bytes of items received through the coordinator."),
 )
 _GAUGES = (
     ("step", "step", "Steps consumed, including those before the resume."),
@@ -32,6 +34,7 @@ _GAUGES = (
     ("prefetched_row_count", "prefetched_rows", "Rows in memory that are not yet delivered."),
     ("prefetched_byte_count", "prefetched_bytes", "Estimated size of the prefetched rows."),
     ("last_checkpoint_seconds", "last_checkpoint_seconds", "Latency of the last saved checkpoint."),
+    ("idle_fraction", "idle_fraction", "Share of all ranks' time spent on uneven batches."),
 )
 # Fields of `Stall`. They are exported only while the job is stalled.
 _STALL_GAUGES = (

@@ -52,6 +52,31 @@ class PackedSequence:
         return self.token_offsets[0]
 
 
+class PackedFragment(PackedSequence):
+    """The part of one row in a sequence, without padding. `PackedCollator` concatenates these."""
+
+    __slots__ = ()
+
+
+def split_sequence(sequence: PackedSequence) -> list[PackedFragment]:
+    """Return a fragment for each row. Their arrays are views of the sequence's."""
+    fragments = []
+    for (start, stop), row_id, token_offset in zip(
+        pairwise(sequence.document_boundaries),
+        sequence.row_ids,
+        sequence.token_offsets,
+        strict=True,
+    ):
+        token_ids = sequence.token_ids[start:stop]
+        fields = {name: values[start:stop] for name, values in sequence.fields.items()}
+        fragments.append(
+            PackedFragment(token_ids, [0, stop - start], [row_id], [token_offset], 0, fields)
+        )
+    fragments[-1].next_token_id = sequence.next_token_id
+    fragments[-1].next_fields = sequence.next_fields
+    return fragments
+
+
 @dataclass(slots=True, eq=False)
 class PackedSequences:
     """Several sequences as arrays. A *fragment* is the part of a row in one sequence.

@@ -1,13 +1,14 @@
 """Divides the assembled rounds into steps of `global_batch_size` items."""
 
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache
 from itertools import chain
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec import Struct
 
 from exactstream.order.ownership import get_owner
 from exactstream.order.packing import PackedSequences, concatenate_sequences
@@ -17,6 +18,7 @@ from exactstream.order.state import BadRow, JobSettings, JobState, OmittedSteps,
 
 ROW_ID, SPLIT_ID, SOURCE_INDEX, SOURCE_EPOCH = range(4)  # The rows of `Step.ids`.
 _NO_IDS: IntArray = np.empty((4, 0), np.int64)
+_StepPart = tuple[Any, IntArray, bytes]  # Some of `Step.rows`, `Step.ids` and `Step.slots`.
 
 
 class StepBoundary(NamedTuple):
@@ -31,14 +33,36 @@ class StepBoundary(NamedTuple):
     sequence_checksum: int = 0  # The sum of `Step.compute_checksum` in this run.
 
 
+class StepSummary(Struct, frozen=True, array_like=True):
+    """An assigned step, over all ranks.
+
+    Attributes:
+        target_count: With packing, the labels that count if the model shifts them.
+        next_target_count: Those that count in addition if the collator shifts them.
+        mean_cost: That of all items, divided by the world size.
+        max_cost: The sum, over the microbatches, of the costliest rank's.
+    """
+
+    item_count: int
+    max_rank_item_count: int
+    microbatch_count: int
+    target_count: int
+    next_target_count: int
+    mean_cost: float
+    max_cost: float
+
+
 @dataclass(slots=True, eq=False)
 class Step:
-    """One rank's share of a global step. It refers to no state of the rank, so it pickles cheaply.
+    """The items of a step that one rank's splits have. It refers to no state, so it pickles fast.
 
     Attributes:
         all_source_names: The job's sources, which `ids[SOURCE_INDEX]` refers to.
         rows: The items, in slot order.
         ids: A column per item.
+        slots: The int64 slot of each item.
+        is_even: Whether the ranks' item counts differ by at most one.
+        summary, microbatch_offsets, fragment_indices: Set by `replace_items`.
     """
 
     step: int
@@ -52,6 +76,11 @@ class Step:
     is_last_in_epoch: bool = False
     bad_rows: list[BadRow] = field(default_factory=list)
     dropped_row_ids: list[int] = field(default_factory=list)
+    slots: bytes = b""
+    is_even: bool = True
+    summary: StepSummary | None = None
+    microbatch_offsets: Sequence[int] = ()
+    fragment_indices: Sequence[int] = ()
     _sequences: list[Any] | None = None
 
     @property
@@ -78,6 +107,23 @@ class Step:
     @property
     def source_epochs(self) -> list[int]:
         return self._list_ids(SOURCE_EPOCH)
+
+    def replace_items(
+        self,
+        items: list[Any],
+        ids: IntArray,
+        keys: IntArray,
+        microbatch_offsets: list[int],
+        summary: StepSummary,
+    ) -> None:
+        """Take the items that the exchange has assigned to this rank, instead of its own.
+
+        `keys` has a row of slot and fragment index for each.
+        """
+        self.rows, self.ids, self._sequences = items, ids, None
+        self.slots, self.fragment_indices = keys[:, 0].tobytes(), keys[:, 1].tolist()
+        self.summary, self.microbatch_offsets = summary, microbatch_offsets
+        self.max_rank_item_count = summary.max_rank_item_count
 
     def compute_checksum(self) -> int:
         """Hash the packed rows' positions. The sum over all ranks is equal at any world size."""
@@ -131,14 +177,16 @@ def compute_release_round(
     return -(-(boundary.slot + _get_min_item_count(settings, next_step)) // split_count)
 
 
-def _count_max_rank_items(slots: IntArray, split_count: int, world_size: int) -> int:
-    return int(np.bincount(get_owner(slots % split_count, world_size)).max())
+def _count_max_rank_items(slots: IntArray, split_count: int, world_size: int) -> tuple[int, bool]:
+    """Also return `Step.is_even`."""
+    counts = np.bincount(get_owner(slots % split_count, world_size), minlength=world_size)
+    return int(counts.max()), bool(counts.max() - counts.min() <= 1)
 
 
 @lru_cache(maxsize=4096)
 def _count_max_rank_items_in_range(
     start: int, count: int, split_count: int, world_size: int
-) -> int:
+) -> tuple[int, bool]:
     return _count_max_rank_items(np.arange(start, start + count), split_count, world_size)
 
 
@@ -267,15 +315,16 @@ class StepBuilder:
         if not item_count:
             return step
         self.pending_item_count -= item_count
-        parts: list[tuple[Any, IntArray]] = []
+        parts: list[_StepPart] = []
         slot_parts, missing_count = [], item_count
         while missing_count:
             slot_parts.append(self._take_items(missing_count, parts))
             missing_count -= len(slot_parts[-1])
         if len(parts) == 1:
-            step.rows, step.ids = parts[0]
+            step.rows, step.ids, step.slots = parts[0]
         elif parts:
-            rows, ids = zip(*parts, strict=True)
+            rows, ids, own_slots = zip(*parts, strict=True)
+            step.slots = b"".join(own_slots)
             is_packed = self._settings.packing is not None
             step.rows = concatenate_sequences(rows) if is_packed else list(chain(*rows))
             step.ids = np.concatenate(ids, axis=1)
@@ -283,11 +332,11 @@ class StepBuilder:
         while self._bad_rows and self._bad_rows[0][0] < stop_slot:
             step.bad_rows.append(self._bad_rows.popleft()[1])
         if stop_slot - start_slot == item_count:
-            step.max_rank_item_count = _count_max_rank_items_in_range(
+            step.max_rank_item_count, step.is_even = _count_max_rank_items_in_range(
                 start_slot % split_count, item_count, split_count, self._world_size
             )
         else:
-            step.max_rank_item_count = _count_max_rank_items(
+            step.max_rank_item_count, step.is_even = _count_max_rank_items(
                 np.concatenate(slot_parts), split_count, self._world_size
             )
         counts = self._count_filtered_rows(stop_slot)
@@ -296,9 +345,7 @@ class StepBuilder:
         )
         return step
 
-    def _take_items(
-        self, max_slot_count: int, parts: list[tuple[Any, IntArray]]
-    ) -> range | IntArray:
+    def _take_items(self, max_slot_count: int, parts: list[_StepPart]) -> range | IntArray:
         """Return the next slots of the oldest rounds, and add their rows and IDs to `parts`."""
         rounds = self._rounds[0]
         changes, slots = rounds.changes, rounds.occupied_slots[:max_slot_count]
@@ -310,7 +357,8 @@ class StepBuilder:
         if not start:
             self._cursors = changes.start
         if stop > start:
-            parts.append((rounds.rows[: stop - start], rounds.ids[:, start:stop]))
+            own_slots = changes.slots[start:stop].tobytes()
+            parts.append((rounds.rows[: stop - start], rounds.ids[:, start:stop], own_slots))
             if isinstance(rounds.rows, list):
                 del rounds.rows[: stop - start]
             else:

@@ -16,12 +16,12 @@ from exactstream.ipc.rpc import LinkClosedError
 from exactstream.order.events import PlannerEvent, ProbeFailure, SequencerEvent
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.state import JobState
-from exactstream.pipeline.collation import Collator
 from exactstream.pipeline.handle import PipelineHandle
 from exactstream.pipeline.records import decode_record
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.pipeline.step_queue import (
     REQUIRED_STEP_COUNT,
+    BatchStage,
     PipelineStatus,
     StepQueue,
 )
@@ -52,7 +52,7 @@ class PipelineClient(StepQueue):
         handle: PipelineHandle,
         settings: PipelineSettings,
         state: JobState,
-        collator: Collator | None,
+        stage: BatchStage,
         forks: Sequence[ChildHandle],
         monitor: CallMonitor,
         send_event: Callable[[SequencerEvent], None],
@@ -61,7 +61,7 @@ class PipelineClient(StepQueue):
         sequencer = Sequencer(
             settings.job, state, settings.rank, settings.world_size, lambda _: None
         )
-        super().__init__(settings, state, sequencer.start, collator)
+        super().__init__(settings, state, sequencer.start, stage)
         self.send_event = send_event
         self.fail_run = fail_run
         self._handle = handle

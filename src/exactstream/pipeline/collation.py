@@ -16,7 +16,7 @@ from functools import partial
 from itertools import pairwise
 from typing import Any, NamedTuple
 
-from exactstream.batch import CollateWrapper, MicrobatchCollator, collate_rows
+from exactstream.batch import BatchFormat, CollateWrapper, MicrobatchCollator, collate_rows
 from exactstream.errors import TransformError, describe_error, redact_secrets
 from exactstream.order.steps import Step
 from exactstream.packed_collator import PackedCollator
@@ -45,20 +45,18 @@ class Collator:
         runs_in_background: If False, only the consumer may call `collate_step`, inside `next()`.
     """
 
-    def __init__(self, collate: _Collate) -> None:
+    def __init__(self, collate: _Collate, batch_format: BatchFormat) -> None:
         self._collate, self.runs_in_background = _prepare_collate(collate)
-        self._microbatch_size = (
-            collate.microbatch_size if isinstance(collate, MicrobatchCollator) else None
-        )
+        self._format = batch_format
         self._lock = threading.Lock()  # The thread of a replaced pipeline can still be in a call.
 
     def collate_step(self, step: Step) -> Any:
         """Return `Batch.collated`, which no later call can modify, or a `FailedCollation`."""
         try:
             if not self.runs_in_background:
-                return collate_rows(self._collate, step, self._microbatch_size)
+                return collate_rows(self._collate, step, self._format)
             with self._lock:
-                return collate_rows(self._collate, step, self._microbatch_size)
+                return collate_rows(self._collate, step, self._format)
         except Exception as error:
             if _is_from_signal_handler(error):
                 raise

@@ -17,11 +17,10 @@ from exactstream.options import LoaderOptions
 from exactstream.order.events import SequencerEvent
 from exactstream.order.state import JobState
 from exactstream.pipeline.client import PipelineClient
-from exactstream.pipeline.collation import Collator
 from exactstream.pipeline.handle import PipelineHandle, start_pipeline_process
 from exactstream.pipeline.replicas import share_pipeline_process
 from exactstream.pipeline.settings import PipelineSettings
-from exactstream.pipeline.step_queue import ResumeBlocks, StepQueue
+from exactstream.pipeline.step_queue import BatchStage, ResumeBlocks, StepQueue
 from exactstream.pipeline.trainer_pool import TrainerPool
 from exactstream.transform.call_monitor import CallMonitor
 from exactstream.transform.caller import TransformCaller
@@ -96,7 +95,7 @@ class PipelineLauncher:
         self,
         settings: PipelineSettings,
         state: JobState,
-        collator: Collator | None,
+        stage: BatchStage,
         run_token: str,
         send_event: Callable[[SequencerEvent | ResumeBlocks], None],
         fail_run: Callable[[Exception], None],
@@ -113,7 +112,7 @@ class PipelineLauncher:
             from exactstream.pipeline.pipeline import Pipeline
 
             pipeline = Pipeline(settings, state, self.pool, send_event)
-            return StartedPipeline(LocalStepQueue(pipeline, state, collator), monitors)
+            return StartedPipeline(LocalStepQueue(pipeline, state, stage), monitors)
         if self._pickle_file:
             self._pickle_file.seek(0)
             self._pickled_caller = self._pickle_file.read()
@@ -136,7 +135,7 @@ class PipelineLauncher:
         fork_ids = [fork.process_id for fork in self._forks]
         monitor = CallMonitor(handle.calls, options, indexes, fail_run, fork_ids=fork_ids)
         client = PipelineClient(
-            handle, settings, state, collator, self._forks, monitor, send_event, fail_run
+            handle, settings, state, stage, self._forks, monitor, send_event, fail_run
         )
         return StartedPipeline(client, [monitor])
 

@@ -4,16 +4,15 @@ from typing import Any
 
 from exactstream.order.events import PlannerEvent
 from exactstream.order.state import JobState
-from exactstream.pipeline.collation import Collator
 from exactstream.pipeline.pipeline import Pipeline
-from exactstream.pipeline.step_queue import PipelineStatus, StepQueue
+from exactstream.pipeline.step_queue import BatchStage, PipelineStatus, StepQueue
 
 
 class LocalStepQueue(StepQueue):
     """Starts `pipeline` with itself as the `PipelineOutput`."""
 
-    def __init__(self, pipeline: Pipeline, state: JobState, collator: Collator | None) -> None:
-        super().__init__(pipeline.settings, state, pipeline.boundary, collator)
+    def __init__(self, pipeline: Pipeline, state: JobState, stage: BatchStage) -> None:
+        super().__init__(pipeline.settings, state, pipeline.boundary, stage)
         self._pipeline = pipeline
         self._status = PipelineStatus()
         pipeline.start(self)

@@ -7,13 +7,13 @@ from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Sequence
 from queue import Empty, SimpleQueue
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Protocol
 
 from exactstream.errors import StorageError
 from exactstream.order.events import AuditorEvent, PlannerEvent
 from exactstream.order.state import BlockRecords, JobState
 from exactstream.order.steps import Step, StepBoundary, compute_release_round
-from exactstream.pipeline.collation import Collator
+from exactstream.pipeline.pending_batch import PendingBatch
 from exactstream.pipeline.refill_timer import RefillTimer
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.storage.posix import PosixStore
@@ -40,6 +40,14 @@ class PrefetchedStep(NamedTuple):
     byte_count: int
     item_count: int = 0
     totals: StepTotals = StepTotals()
+    pending: PendingBatch | None = None
+
+
+class BatchStage(Protocol):
+    """Turns the steps of a rank's own splits into its batches."""
+
+    def add_step(self, entry: PrefetchedStep) -> PrefetchedStep:
+        """Return `entry` with its `collated`, or with a `pending` that completes later."""
 
 
 class ResumeBlocks(NamedTuple):
@@ -86,7 +94,7 @@ class StepQueue(ABC):
         settings: PipelineSettings,
         state: JobState,
         boundary: StepBoundary,
-        collator: Collator | None,
+        stage: BatchStage,
     ) -> None:
         self.boundary = boundary  # The cursors after the last step that was taken.
         self._source_names = [source.settings.name for source in state.phase.sources]
@@ -94,7 +102,7 @@ class StepQueue(ABC):
         self._split_count, self._omitted_steps = state.split_count, state.omitted_steps
         self._entries: deque[PrefetchedStep | BaseException | None] = deque()
         self._consumer_wakeups: SimpleQueue[None] = SimpleQueue()
-        self.collator = collator
+        self._stage = stage
         self._get_open_entries = weakref.ref(self._entries)  # Steps can arrive after `close`.
         self._added_step_count = self._event_count = 0
         self._taken = (0, 0.0, StepTotals())  # The step count, and the last's time and totals.
@@ -126,18 +134,17 @@ class StepQueue(ABC):
 
     def add_step(self, entry: PrefetchedStep) -> None:
         _ = entry.step.items  # Otherwise `next()` creates the packed sequences.
-        if self.collator and self.collator.runs_in_background:
-            entry = entry._replace(collated=self.collator.collate_step(entry.step))
+        entry = self._stage.add_step(entry)
         self._added_step_count += 1
         if (entries := self._get_open_entries()) is not None:
             entries.append(entry)
-            self._wake_consumer()
+            self.wake_consumer()
 
     def end_steps(self, error: BaseException | None) -> None:
         if isinstance(error, StopIteration | Empty):  # They would pass for the end or a timeout.
             error = RuntimeError(f"prefetch raised {error!r}")
         self._entries.append(error)
-        self._wake_consumer()
+        self.wake_consumer()
 
     def report_read_timeout(self, error: Exception, start_time: float) -> None:
         """Have `take_step` raise `error`, but only if the consumer has waited since `start_time`.
@@ -163,6 +170,13 @@ class StepQueue(ABC):
         if isinstance(entry := entries[0], BaseException):
             raise entry
         return entry
+
+    def wait_for_batch(self, pending: PendingBatch, timeout_seconds: float) -> None:
+        """Wait until the next step is complete. Raise `queue.Empty` on a timeout, or its error."""
+        while not pending.is_done:
+            self._consumer_wakeups.get(timeout=timeout_seconds)
+        if pending.error:
+            raise pending.error
 
     def remove_step(self, entry: PrefetchedStep) -> None:
         """Take `entry`, the result of `wait_for_step`, off the queue."""
@@ -216,7 +230,7 @@ class StepQueue(ABC):
     @abstractmethod
     def wake_refill_thread(self) -> None: ...
 
-    def _wake_consumer(self) -> None:
+    def wake_consumer(self) -> None:
         if self._consumer_wakeups.empty():
             self._consumer_wakeups.put(None)
 

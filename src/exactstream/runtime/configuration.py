@@ -20,7 +20,6 @@ from exactstream.options import (
     Source,
     TransformOptions,
 )
-from exactstream.order.balance import MIN_UTILIZATION, compute_balance
 from exactstream.order.batch_sizes import apply_world_size
 from exactstream.order.changes import check_weights
 from exactstream.order.state import (
@@ -272,25 +271,3 @@ def create_transform_caller(
         raise ConfigurationError(f"transform must be callable, got {transform!r}")
     convert_result = convert_token_ids if packing else None
     return TransformCaller(transform, options.batch_size, convert_result, functions)
-
-
-def warn_about_balance(world_size: int, split_count: int, global_batch_size: int) -> None:
-    if world_size > split_count:
-        logger.warning(
-            "%d ranks never get a row: world_size=%d exceeds split_count=%d",
-            world_size - split_count,
-            world_size,
-            split_count,
-        )
-        return
-    _, max_row_count, utilization = compute_balance(global_batch_size, split_count, world_size)
-    if utilization < MIN_UTILIZATION:
-        logger.warning(
-            "Batches are uneven: a rank gets up to %d rows of a step and %.2f on average "
-            "(global_batch_size=%d, world_size=%d, split_count=%d)",
-            max_row_count,
-            global_batch_size / world_size,
-            global_batch_size,
-            world_size,
-            split_count,
-        )

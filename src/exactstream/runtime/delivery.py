@@ -10,8 +10,9 @@ from queue import Empty
 from exactstream.coordination.messages import Heartbeat
 from exactstream.errors import ConfigurationError, TransformError
 from exactstream.metrics import Stall
-from exactstream.order.steps import StepBoundary
-from exactstream.pipeline.collation import FailedCollation
+from exactstream.order.steps import Step, StepBoundary
+from exactstream.pipeline.collation import Collator, FailedCollation
+from exactstream.pipeline.pending_batch import PendingBatch
 from exactstream.pipeline.step_queue import PrefetchedStep, StepQueue
 from exactstream.runtime.lifecycle import RunLifecycle, RunState
 from exactstream.runtime.original_check import OriginalCheck
@@ -32,13 +33,20 @@ class StepDelivery:
         boundary_before_step: Set while a step has left the queue but has not reached the consumer.
             The caller of `take_step` clears it as its last action. A signal handler can raise
             anywhere in between, and it then remains as the position of all later checkpoints.
+        exchanged_stop_step: Follows the last consumed step whose items other ranks may need.
     """
 
     step_queue: StepQueue  # Set before the run starts.
     _consumed_boundary: StepBoundary
 
     def __init__(
-        self, lifecycle: RunLifecycle, saver: CheckpointSaver, *, saves_checkpoints: bool
+        self,
+        lifecycle: RunLifecycle,
+        saver: CheckpointSaver,
+        collator: Collator | None,
+        world_size: int,
+        *,
+        saves_checkpoints: bool,
     ) -> None:
         self.training_start_time: float | None = None
         self.boundary_before_step: StepBoundary | None = None
@@ -46,12 +54,17 @@ class StepDelivery:
         self.startup_seconds: float | None = None
         self.row_count = 0
         self.bad_row_count = 0
+        self.exchanged_stop_step = 0
         self.dropped_row_ids: dict[int, list[int]] = {}
         self.skip_filter = SkipFilter()
         self.original_check: OriginalCheck | None = None
         self.delivery_event: threading.Event | None = None  # The session's, until the first step.
         self._lifecycle = lifecycle
         self._saver = saver
+        self._collator = collator
+        self._world_size = world_size
+        self._costs = (0.0, 0.0)  # The sums of the steps' mean and maximum cost.
+        self._awaited_batch: PendingBatch | None = None
         self._saves_checkpoints = saves_checkpoints
         self._replayed_steps: deque[PrefetchedStep] | None = None  # They precede `step_queue`.
         self._collate_error: TransformError | None = None
@@ -79,6 +92,16 @@ class StepDelivery:
             return None
         seconds = end - self._create_time - self.startup_seconds - self._waits[0]
         return seconds / (self._call_count - 1)
+
+    @property
+    def idle_fraction(self) -> float | None:
+        mean_cost, max_cost = self._costs
+        return max(0.0, 1 - mean_cost / max_cost) if max_cost else None
+
+    @property
+    def is_waiting_for_items(self) -> bool:
+        """Whether the next step waits for the exchange."""
+        return bool((pending := self._awaited_batch) and not pending.has_items)
 
     @property
     def has_iterated(self) -> bool:
@@ -127,7 +150,7 @@ class StepDelivery:
                 entry = self.skip_filter.take_step(self._take_prefetched_step, self.boundary)
             if entry:
                 entry = self._finish_collation(entry)
-                self.row_count += entry.item_count
+                self._count_items(entry.step)
             else:
                 self.boundary_before_step = None
             if self.original_check and not (entry and self.has_iterated):
@@ -164,6 +187,8 @@ class StepDelivery:
         event, has_step = self.delivery_event, step_queue.step_count or self._replayed_steps
         if wait_seconds and has_step and event and not event.is_set():
             return Heartbeat(step, wait_seconds, True, stall=stall)
+        if wait_seconds and self.is_waiting_for_items:
+            return Heartbeat(step, wait_seconds, True, stall=stall, is_waiting_for_items=True)
         if not wait_seconds or step_queue.step_count:
             return Heartbeat(step, stall=stall)
         return Heartbeat(step, wait_seconds, step_queue.is_waiting_for_peers, stall=stall)
@@ -175,13 +200,19 @@ class StepDelivery:
             try:
                 steps = self._replayed_steps
                 entry = steps[0] if steps else self.step_queue.wait_for_step(_POLL_SECONDS)
+                if pending := entry and entry.pending:
+                    self._awaited_batch = pending
+                    self.step_queue.wait_for_batch(pending, _POLL_SECONDS)
+                    self._awaited_batch = None
             except Empty:
                 continue
             if entry and self.delivery_event:
                 if not self.delivery_event.wait(_POLL_SECONDS):
                     continue
                 self.delivery_event = None
-            if entry and not self.skip_filter.is_unused:
+            if entry and pending and pending.is_exchanged:  # Its owners have checked its items.
+                self.exchanged_stop_step = entry.step.step + 1
+            elif entry and not self.skip_filter.is_unused:
                 self.skip_filter.check_step(entry.step)
             self.boundary_before_step = self.boundary
             if entry:
@@ -194,12 +225,23 @@ class StepDelivery:
 
     def _finish_collation(self, entry: PrefetchedStep) -> PrefetchedStep:
         """Run a `collate` that belongs inside `next()`, and raise the error of any `collate`."""
-        if (collator := self.step_queue.collator) and not collator.runs_in_background:
+        if (collator := self._collator) and not collator.runs_in_background:
             entry = entry._replace(collated=collator.collate_step(entry.step))
+        elif entry.pending:
+            entry = entry._replace(collated=entry.pending.collated)
         if type(entry.collated) is FailedCollation:
             self._collate_error = entry.collated.error
             raise self._collate_error
         return entry
+
+    def _count_items(self, step: Step) -> None:
+        self.row_count += len(step.rows)
+        mean_cost, max_cost = self._costs
+        if summary := step.summary:
+            self._costs = (mean_cost + summary.mean_cost, max_cost + summary.max_cost)
+        else:
+            mean_cost += step.global_item_count / self._world_size
+            self._costs = (mean_cost, max_cost + step.max_rank_item_count)
 
     def _consume_step(self, entry: PrefetchedStep) -> None:
         """Record the bad and dropped rows of a step, whether it is delivered or skipped."""

@@ -10,7 +10,13 @@ from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
 from dataclasses import replace
 
-from exactstream.coordination.messages import NO_JOB, ErrorDescription, Heartbeat, RunSettings
+from exactstream.coordination.messages import (
+    NO_JOB,
+    ErrorDescription,
+    Heartbeat,
+    Leave,
+    RunSettings,
+)
 from exactstream.coordination.transport.network import NetworkThread
 from exactstream.errors import ConfigurationError
 from exactstream.options import LoaderOptions
@@ -94,5 +100,5 @@ def _join_with_error(
         )
         network = NetworkThread(settings, topology.worker, options, waiter, rendezvous, None)
         network.start()
-        stack.callback(network.close, 0, None)
+        stack.callback(network.close, Leave(0), None)
         waiter.finished.wait()

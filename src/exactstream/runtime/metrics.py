@@ -12,6 +12,7 @@ def collect_metrics(run: Run, settings: PipelineSettings) -> LoaderMetrics:
     delivery, step_queue = run.delivery, run.delivery.step_queue
     local, status = sum_statistics(settings.indexes.values()), step_queue.get_status()
     item_count, byte_count = step_queue.measure_prefetch()
+    exchange = run.stage.exchange
     return LoaderMetrics(
         step=delivery.boundary.step,
         row_count=delivery.row_count,
@@ -35,5 +36,8 @@ def collect_metrics(run: Run, settings: PipelineSettings) -> LoaderMetrics:
         transform_seconds=sum(monitor.table.sum_call_seconds() for monitor in run.call_monitors),
         slow_transform_count=sum(monitor.slow_call_count for monitor in run.call_monitors),
         token_counts=step_queue.get_token_counts(),
+        idle_fraction=delivery.idle_fraction,
+        received_byte_count=exchange.received_byte_count if exchange else 0,
+        relayed_byte_count=exchange.relayed_byte_count if exchange else 0,
         stall=run.get_stall(),
     )

@@ -6,12 +6,13 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from exactstream.batch import BatchFormat
 from exactstream.checkpoint.exclusions import extend_exclusions
 from exactstream.checkpoint.takedowns import check_takedowns
 from exactstream.coordination.transport.network import start_coordinator_process
 from exactstream.index.exclusions import ExclusionRequest
 from exactstream.ipc.child_process import ChildProcess
-from exactstream.options import LoaderOptions, Source
+from exactstream.options import BalanceOptions, LoaderOptions, Source
 from exactstream.order.batch_sizes import apply_targets
 from exactstream.order.defaults import choose_split_count
 from exactstream.order.state import JobSettings
@@ -19,6 +20,7 @@ from exactstream.pipeline.collation import Collator
 from exactstream.pipeline.launcher import PipelineLauncher
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.runtime import configuration
+from exactstream.runtime.balance import create_padding_item, describe_balance
 from exactstream.runtime.corpora import describe_corpora
 from exactstream.storage import Location, open_store
 from exactstream.validation import check_integer
@@ -40,6 +42,7 @@ class LoaderResources:
         *,
         transform: Callable[..., Any] | None,
         collate: Callable[[list[Any]], Any] | None,
+        balance: BalanceOptions | None,
         prefetch_rows: int | None,
         checkpoint_location: Location | None,
         saves_checkpoints: bool,
@@ -50,6 +53,8 @@ class LoaderResources:
         self.saves_checkpoints = saves_checkpoints
         self.supersede = supersede
         self.checkpoint_store = None
+        self.balance = balance
+        self.balance_settings = describe_balance(balance, job.packing, collate)
         caller = configuration.create_transform_caller(
             transform, job.packing, options.transform, sources
         )
@@ -99,7 +104,10 @@ class LoaderResources:
                 options.lists_as_numpy,
                 topology.replica_count,
             )
-            self.collator = Collator(collate) if collate else None
+            self.batch_format = BatchFormat.from_arguments(
+                collate, balance, create_padding_item(balance, job.packing)
+            )
+            self.collator = Collator(collate, self.batch_format) if collate else None
             self.close = cleanup.pop_all().close
 
     def take_coordinator_process(self) -> ChildProcess | None:

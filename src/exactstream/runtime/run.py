@@ -16,6 +16,7 @@ from exactstream.coordination.messages import (
     CursorReport,
     DependencyResult,
     Heartbeat,
+    Leave,
     RunSettings,
 )
 from exactstream.coordination.transport.network import NetworkThread, RestartRequest
@@ -24,9 +25,10 @@ from exactstream.metrics import Stall, ThreadTimer
 from exactstream.order.events import PlannerEvent, SequencerEvent
 from exactstream.order.state import JobSettings, JobState
 from exactstream.pipeline.step_queue import ResumeBlocks
+from exactstream.runtime.balance import warn_about_idle_ranks
 from exactstream.runtime.boundary_references import BoundaryReferences
-from exactstream.runtime.configuration import warn_about_balance
 from exactstream.runtime.delivery import StepDelivery
+from exactstream.runtime.exchange_stage import ExchangeStage
 from exactstream.runtime.exit_hook import ExitHook
 from exactstream.runtime.late_arrival import LateArrivalCheck
 from exactstream.runtime.launch import (
@@ -60,6 +62,8 @@ class Run:
     The consumer's thread calls the first group of methods, the network thread the second.
     """
 
+    stage: ExchangeStage  # Set with `split_count`.
+
     def __init__(
         self, resources: LoaderResources, checkpoint_id: str | None, previous_run: "Run | None"
     ) -> None:
@@ -75,7 +79,11 @@ class Run:
             self._send_report, self._send_dependency_result, timeouts.commit_after_seconds
         )
         self.delivery = StepDelivery(
-            self.lifecycle, self.saver, saves_checkpoints=resources.saves_checkpoints
+            self.lifecycle,
+            self.saver,
+            resources.collator,
+            topology.world_size,
+            saves_checkpoints=resources.saves_checkpoints,
         )
         self._resources = resources
         self._stall_monitor = StallMonitor(self.delivery, self.lifecycle)
@@ -90,6 +98,7 @@ class Run:
             resources.saves_checkpoints,
             checkpoint_id,
             index_locations=tuple(os.fsencode(index.location) for index in indexes),
+            balance=resources.balance_settings,
         )
         self._rendezvous = rendezvous = create_rendezvous(resources, settings)
         run_log = None if topology.worker else create_run_log(resources, settings)
@@ -190,10 +199,12 @@ class Run:
     def _stop_threads(self, error: BaseException | None, release_seconds: float | None) -> None:
         is_started = self.lifecycle.is_started
         required_round = self.delivery.step_queue.get_required_round() if is_started else 0
+        leave = Leave(required_round, required_step=self.delivery.exchanged_stop_step)
         try:
-            self._network.close(required_round, error, release_seconds)
+            self._network.close(leave, error, release_seconds)
         finally:
             if self.split_count:
+                self.stage.close()
                 self.delivery.step_queue.close()
             self.saver.close()
             if self._rendezvous.in_process_group:
@@ -249,8 +260,11 @@ class Run:
                 pipeline.job, pipeline.indexes, state, self._fail_run
             )
         collator = None if job else self._resources.collator
+        self.stage = session.exchange = ExchangeStage(
+            self._resources, self._network, state, collator
+        )
         step_queue, self.call_monitors = self._resources.launcher.start_pipeline(
-            pipeline, state, collator, token, send_event, self._fail_run
+            pipeline, state, self.stage, token, send_event, self._fail_run
         )
         self.delivery.set_step_queue(step_queue)
         self.split_count, self._start_state = state.split_count, state
@@ -268,13 +282,13 @@ class Run:
         self.resumed_checkpoint = checkpoint.to_checkpoint() if checkpoint else None
         self.delivery.skip_filter = SkipFilter(checkpoint, self._start_state)
         self.delivery.delivery_event = self._network.session.delivery_event
+        self.stage.start(self.delivery.step_queue, self.delivery.skip_filter.is_skipped)
         self.run_number = run_number
         if self._resources.topology.worker == 0:
             pipeline = self._resources.pipeline
             logger.info("Run %d starts at step %d", run_number, self.delivery.boundary.step)
-            warn_about_balance(
-                pipeline.world_size, self.split_count, pipeline.job.global_batch_size
-            )
+            batch_size = pipeline.job.get_batch_size(self.delivery.boundary.step)
+            warn_about_idle_ranks(pipeline.world_size, batch_size, self._resources.balance)
         self.lifecycle.enter_state(RunState.RUNNING)
 
     def handle_event(self, event: PlannerEvent) -> None:
@@ -304,4 +318,5 @@ class Run:
             heartbeat,
             oldest_boundary=self.boundary_references.find_oldest_boundary(),
             has_iterated=self.delivery.has_iterated,
+            idle_fraction=self.delivery.idle_fraction,
         )

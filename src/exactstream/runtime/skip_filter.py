@@ -39,10 +39,10 @@ class SkipFilter:
             if (entry := take_next()) is None:
                 self.held_boundary = None
                 return None
-            if entry.step.global_item_count and not self._is_skipped(entry.step.step):
+            if entry.step.global_item_count and not self.is_skipped(entry.step.step):
                 self._held, self._next_step = entry, entry.step.step + 1
                 self.held_boundary = None
-        while not held.step.is_last_in_epoch and self._is_skipped(self._next_step):
+        while not held.step.is_last_in_epoch and self.is_skipped(self._next_step):
             self.held_boundary = boundary
             skipped = take_next()
             self._next_step = get_next_step(self._omitted_steps, self._next_step) + 1
@@ -62,7 +62,7 @@ class SkipFilter:
                 step = steps.stop
         return step
 
-    def _is_skipped(self, step: int) -> bool:
+    def is_skipped(self, step: int) -> bool:
         """Return whether the first step that the pipeline builds from `step` on is skipped."""
         step = get_next_step(self._omitted_steps, step)
         return any(step in steps for steps in self._skipped_steps)

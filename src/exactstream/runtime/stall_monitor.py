@@ -108,8 +108,10 @@ class StallMonitor:
         if not (self._lifecycle.is_running and (wait_seconds := delivery.current_wait_seconds)):
             return None
         step_queue = delivery.step_queue
-        is_collating = step_queue.step_count > 0
-        is_waiting_for_peers = not is_collating and step_queue.is_waiting_for_peers
+        is_collating = step_queue.step_count > 0 and not delivery.is_waiting_for_items
+        is_waiting_for_peers = delivery.is_waiting_for_items or (
+            not is_collating and step_queue.is_waiting_for_peers
+        )
         if not (is_collating or is_waiting_for_peers):
             if any(record.get_call() for monitor in monitors for record in monitor.table.records):
                 return _Sample(now, "transform")

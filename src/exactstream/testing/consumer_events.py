@@ -70,7 +70,10 @@ def create_batch_event(
         row_ids=batch.row_ids,
         split_ids=batch.split_ids,
         is_last_in_epoch=batch.is_last_in_epoch,
+        slots=batch.slots,
     )
+    if batch.global_slot_count != batch.global_row_count:
+        event.global_slot_count = batch.global_slot_count
     if settings.is_mixture:
         source_ids = {source.name: index for index, source in enumerate(settings.sources)}
         event.source_ids = [source_ids[name] for name in batch.source_names]
@@ -92,6 +95,12 @@ def _expand_sequences(event: BatchReceived, batch: Batch, with_digests: bool) ->
             token_arrays.append(sequence.token_ids[start:stop])
     event.row_ids = [row_id for sequence in batch.rows for row_id in sequence.row_ids]
     event.split_ids = [event.split_ids[index] for index in sequence_indices]
+    event.slots = [event.slots[index] for index in sequence_indices]
+    event.fragment_indices = [
+        first_index + index
+        for first_index, sequence in zip(batch.fragment_indices, batch.rows, strict=True)
+        for index in range(len(sequence.row_ids))
+    ]
     event.token_offsets, event.token_counts = token_offsets, list(map(len, token_arrays))
     event.padding_token_count = sum(sequence.padding_token_count for sequence in batch.rows)
     if with_digests:

@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any, Literal, TypeAlias
 import msgspec
 from msgspec.structs import replace
 
+from exactstream.assignment.settings import BalanceSettings
 from exactstream.options import BatchSizes, ElasticBatchSize
 from exactstream.validation import check_schedule
 
@@ -60,6 +61,7 @@ class LoggedSettings(msgspec.Struct, frozen=True, kw_only=True):
     # If any size is elastic: each first step, with its target and its `multiple_of` or None.
     batch_size_targets: tuple[tuple[int, int, int | None], ...] = ()
     bad_row_errors: tuple[str, ...] = ()
+    balance: BalanceSettings | None = None
 
     def get_batch_size(self, step: int) -> int:
         sizes = (size for first_step, size in self.batch_size_changes if first_step <= step)
@@ -166,6 +168,9 @@ class BatchReceived(_Event, tag="batch", gc=False):
     token_counts: Sequence[int] = ()
     padding_token_count: int = 0
     is_last_in_epoch: bool = False
+    slots: Sequence[int] = ()
+    fragment_indices: Sequence[int] = ()  # With packing: each entry's index in its sequence.
+    global_slot_count: int = 0  # Set with fragments, which the other three counts then refer to.
 
 
 class RowsDropped(_Event, tag="dropped"):

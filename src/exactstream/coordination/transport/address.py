@@ -1,4 +1,4 @@
-"""The coordinator's listening socket, and the address at which other machines reach it."""
+"""Listening sockets, and the addresses at which other machines reach them."""
 
 import errno
 import fcntl
@@ -19,6 +19,7 @@ from exactstream.errors import ConfigurationError
 from exactstream.ipc.descriptors import close_in_forks, reserve_descriptors
 
 _PORT_COUNT = 16  # From EXACTSTREAM_PORT on, since each open loader has a coordinator.
+_EXCHANGE_PORT_COUNT = 256  # One for each open loader of each worker on a machine.
 _SPARE_CONNECTION_COUNT = 64
 _SIOCGIFADDR = 0x8915
 
@@ -56,18 +57,41 @@ def open_listening_socket(worker_count: int) -> socket.socket:
         ConfigurationError: No port is free, or the limit of open files is below `worker_count`.
     """
     reserve_worker_descriptors(worker_count)
-    host, port_text = _get_configured_host(), os.environ.get("EXACTSTREAM_PORT") or "0"
-    if not port_text.isdecimal() or int(port_text) > 65536 - _PORT_COUNT:
-        raise ConfigurationError(f"EXACTSTREAM_PORT must be a port number, got {port_text!r}")
-    is_loopback = host in ("localhost", "::1") or host.startswith("127.")
-    is_dual_stack = not is_loopback and socket.has_dualstack_ipv6()
-    ports = range(int(port_text), int(port_text) + _PORT_COUNT) if int(port_text) else [0]
+    return _listen(_get_bind_host(), "EXACTSTREAM_PORT", _PORT_COUNT, get_backlog(worker_count))
+
+
+def open_exchange_socket(local_host: str | None) -> tuple[socket.socket, tuple[str, int]]:
+    """Return a socket on which a worker serves its items, and the address for its peers.
+
+    `local_host` is the address from which it reaches the coordinator, or None on rank 0.
+    """
+    host = local_host or _get_bind_host()
+    listening_socket = _listen(
+        host, "EXACTSTREAM_EXCHANGE_PORT", _EXCHANGE_PORT_COUNT, socket.SOMAXCONN
+    )
+    return listening_socket, (local_host or _list_hosts()[0], listening_socket.getsockname()[1])
+
+
+def _get_bind_host() -> str:
+    """Return the configured host if it is a loopback address, and otherwise all interfaces."""
+    host = _get_configured_host()
+    if host in ("localhost", "::1") or host.startswith("127."):
+        return host
+    return "::" if ":" in host or socket.has_dualstack_ipv6() else ""
+
+
+def _listen(host: str, port_variable: str, port_count: int, backlog: int) -> socket.socket:
+    port_text = os.environ.get(port_variable) or "0"
+    if not port_text.isdecimal() or int(port_text) > 65536 - port_count:
+        raise ConfigurationError(f"{port_variable} must be a port number, got {port_text!r}")
+    is_dual_stack = host == "::" and socket.has_dualstack_ipv6()
+    ports = range(int(port_text), int(port_text) + port_count) if int(port_text) else [0]
     for port in ports:
         try:
             listening_socket = socket.create_server(
-                (host if is_loopback else "", port),
-                family=socket.AF_INET6 if is_dual_stack or ":" in host else socket.AF_INET,
-                backlog=get_backlog(worker_count),
+                (host, port),
+                family=socket.AF_INET6 if ":" in host else socket.AF_INET,
+                backlog=backlog,
                 dualstack_ipv6=is_dual_stack,
             )
         except OSError as error:
@@ -76,7 +100,7 @@ def open_listening_socket(worker_count: int) -> socket.socket:
         else:
             close_in_forks(listening_socket)
             return listening_socket
-    raise ConfigurationError(f"{len(ports)} ports from EXACTSTREAM_PORT={port_text} on are in use")
+    raise ConfigurationError(f"{len(ports)} ports from {port_variable}={port_text} on are in use")
 
 
 def reserve_worker_descriptors(worker_count: int) -> None:

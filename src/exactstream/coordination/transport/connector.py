@@ -45,6 +45,7 @@ class Connector:
         loop: SupervisedLoop,
         create_connection: Callable[[], SocketConnection],
     ) -> None:
+        self.local_host = ""  # This side's address in the last connection.
         self._session = session
         self._worker_count = worker_count
         self._clock = loop.clock
@@ -191,7 +192,7 @@ class Connector:
         if connection.is_closed or not session.needs_connection:  # The silent one has answered.
             connection.close()
             return
-        self._attached_host = host
+        self._attached_host, self.local_host = host, connection.local_host
         needs_marker = self._marker_store is not None and address.token not in self._verified_tokens
         now = self._clock.get_time()
         session.attach_connection(connection, address.token, now, needs_marker=needs_marker)

@@ -81,6 +81,10 @@ class SocketConnection(asyncio.BufferedProtocol):
         if self._handle_open:
             self._handle_open(self)
 
+    @property
+    def local_host(self) -> str:
+        return str(self._transport.get_extra_info("sockname")[0])
+
     def fileno(self) -> int:
         return int(self._transport.get_extra_info("socket").fileno())
 

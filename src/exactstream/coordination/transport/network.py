@@ -7,13 +7,14 @@ import secrets
 import socket
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from contextlib import closing, suppress
 from functools import partial
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from exactstream.coordination.channel import Connection
 from exactstream.coordination.messages import ErrorDescription, Leave, RunSettings
+from exactstream.coordination.transport.address import open_exchange_socket
 from exactstream.coordination.transport.connector import Connector
 from exactstream.coordination.transport.event_loop import SupervisedLoop
 from exactstream.coordination.transport.failure_record import FailureRecord, start_writing_failure
@@ -96,7 +97,7 @@ class NetworkThread:
         self._host: CoordinatorHost | None = None
         self._has_warned = False
         self._finished = asyncio.Event()
-        self._close_requests: asyncio.Queue[tuple[int, BaseException | None, float]] = (
+        self._close_requests: asyncio.Queue[tuple[Leave, BaseException | None, float]] = (
             asyncio.Queue()
         )
         self._closed = threading.Event()
@@ -109,21 +110,28 @@ class NetworkThread:
     def call_soon(self, function: Callable[..., object], *arguments: object) -> None:
         self._loop.call_soon(function, *arguments)
 
+    def start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        """Call this only in the network thread."""
+        return self._loop.start_task(coroutine)
+
+    def open_exchange_socket(self) -> tuple[socket.socket, tuple[str, int]]:
+        return open_exchange_socket(self._connector.local_host if self._worker else None)
+
     def announce_closing(self, *, is_failing: bool) -> None:
         """Stop waiting for peers that have exited. With `is_failing`, a hangup proves that."""
         self.call_soon(self._announce_closing, is_failing)
 
     def close(
-        self, required_round: int, error: BaseException | None, release_seconds: float | None = None
+        self, leave: Leave, error: BaseException | None, release_seconds: float | None = None
     ) -> None:
         """Leave the run.
 
         Without `error`, wait up to `release_seconds` (by default `peer_seconds`) until the other
-        ranks have confirmed `required_round`. If some do not answer, rank 0 goes on serving them in
+        ranks have what `leave` requires. If some do not answer, rank 0 goes on serving them in
         the background for two idle timeouts, which delays the exit of its process.
         """
         seconds = min(self._options.timeouts.peer_seconds, release_seconds or math.inf)
-        self.call_soon(self._close_requests.put_nowait, (required_round, error, seconds))
+        self.call_soon(self._close_requests.put_nowait, (leave, error, seconds))
         if threading.current_thread() is self._thread:
             return
         self._closed.wait()
@@ -216,10 +224,10 @@ class NetworkThread:
             asyncio.get_running_loop().call_later(delay_seconds, self.session.send_heartbeat)
 
     async def _leave_run(
-        self, required_round: int, error: BaseException | None, release_seconds: float
+        self, leave: Leave, error: BaseException | None, release_seconds: float
     ) -> bool:
         """Return whether the coordinator must go on serving."""
-        leave = Leave(0, ErrorDescription.from_error(error)) if error else Leave(required_round)
+        leave = Leave(0, ErrorDescription.from_error(error)) if error else leave
         if isinstance(error, Exception):
             self._report_start_failure(error)
         self.session.leave_run(leave, self._loop.clock.get_time())
@@ -229,7 +237,7 @@ class NetworkThread:
             late_worker_seconds = self._choose_late_worker_timeout(error)
             return await self._host.end_run(error, release_seconds, late_worker_seconds)
         if not self.session.is_finished:
-            is_needed = not error and required_round > self.session.confirmed_round
+            is_needed = leave.required_round > self.session.confirmed_round or leave.required_step
             with suppress(TimeoutError):
                 timeout_seconds = release_seconds if is_needed else _ERROR_LEAVE_SECONDS
                 await asyncio.wait_for(self._finished.wait(), timeout_seconds)

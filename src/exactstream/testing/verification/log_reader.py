@@ -40,6 +40,12 @@ class BatchColumns(NamedTuple):
     padding_token_count: Column
     time: Column
     wait_seconds: Column
+    global_slot_count: Column
+
+    def count_slots(self) -> Column:
+        """Return the rows or sequences of each whole step."""
+        counts = np.where(self.global_slot_count, self.global_slot_count, self.global_row_count)
+        return counts.astype(np.int64)
 
 
 class EntryColumns(NamedTuple):
@@ -52,6 +58,8 @@ class EntryColumns(NamedTuple):
     source_epochs: Column
     token_offsets: Column
     token_counts: Column
+    slots: Column
+    fragment_indices: Column
 
 
 @dataclass(frozen=True, eq=False)

@@ -28,11 +28,12 @@ def compare_steps(first: LoggedRun, second: LoggedRun) -> StepComparison:
     steps = np.intersect1d(shorter.steps, longer.steps[: longer.complete_step_count])
     steps = steps[steps < _find_comparable_stop_step(first, second)]
     with_digests = _get_digest_key(first) == _get_digest_key(second)
+    with_slots = _has_slots(first) and _has_slots(second)
     chunk_count = 1 + len(steps) * first.settings.global_batch_size // _ENTRIES_PER_CHUNK
     differing = [steps[_get_step_sizes(shorter, steps) != _get_step_sizes(longer, steps)]]
     for chunk in np.array_split(steps, chunk_count):
-        hashes, entry_steps = _hash_steps(shorter, chunk, with_digests)
-        complete_hashes = np.sort(_hash_steps(longer, chunk, with_digests)[0])
+        hashes, entry_steps = _hash_steps(shorter, chunk, with_digests, with_slots)
+        complete_hashes = np.sort(_hash_steps(longer, chunk, with_digests, with_slots)[0])
         if not np.array_equal(np.sort(hashes), complete_hashes):
             differing.append(entry_steps[~np.isin(hashes, complete_hashes, assume_unique=True)])
     return StepComparison(steps, np.unique(np.concatenate(differing)))
@@ -54,6 +55,10 @@ def _find_comparable_stop_step(first: LoggedRun, second: LoggedRun) -> int:
     if first.base_changes != second.base_changes:
         return 0
     return min(first.first_partial_step, second.first_partial_step)
+
+
+def _has_slots(run: LoggedRun) -> bool:
+    return any(len(log.entries.slots) for log in run.logs.values())
 
 
 def _get_digest_key(run: LoggedRun) -> object:
@@ -103,25 +108,29 @@ def _describe_mix(run: LoggedRun) -> object:
 
 def _get_step_sizes(run: LoggedRun, steps: Column) -> Column:
     indices = np.searchsorted(run.steps, steps)
-    return run.longest_log.batches.global_row_count.take(indices, mode="clip")
+    return run.longest_log.batches.count_slots().take(indices, mode="clip")
 
 
-def _hash_steps(run: LoggedRun, steps: Column, with_digests: bool) -> tuple[Column, Column]:
+def _hash_steps(
+    run: LoggedRun, steps: Column, with_digests: bool, with_slots: bool
+) -> tuple[Column, Column]:
     """Return a hash and the step of each entry in `steps`.
 
-    The hash covers the step and the entry's index among those of its split in that step. It omits
-    the rank, so runs with different world sizes give equal hashes.
+    The hash covers the step and the entry's slot. It omits the rank, so runs with different world
+    sizes give equal hashes.
     """
     hashes, entry_steps = [np.empty(0, np.uint64)], [np.empty(0, np.int64)]
     for log_slice in iterate_slices(
         run, range(steps[0], steps[-1] + 1) if len(steps) else range(0)
     ):
         slice_steps = log_slice.get_steps().astype(np.int64)
-        split_ids = log_slice.get_entries(log_slice.log.entries.split_ids)
-        indices = _count_earlier_occurrences(slice_steps * run.split_count + split_ids)
-        is_selected = np.isin(slice_steps, steps)
-        digests = [log_slice.get_entries(log_slice.log.entries.digests)] if with_digests else []
-        hashes.append(_hash_entries(log_slice, slice_steps, indices, *digests)[is_selected])
+        is_selected, logged = np.isin(slice_steps, steps), log_slice.log.entries
+        columns = [logged.digests] * with_digests + [
+            logged.slots,
+            logged.fragment_indices,
+        ] * with_slots
+        slice_hashes = _hash_entries(log_slice, slice_steps, *map(log_slice.get_entries, columns))
+        hashes.append(slice_hashes[is_selected])
         entry_steps.append(slice_steps[is_selected])
     return np.concatenate(hashes), np.concatenate(entry_steps)
 
@@ -132,19 +141,14 @@ def _hash_splits(lineage: Lineage, stop_step: int) -> dict[int, Column]:
     if not slices:
         return {}
     hashes = np.concatenate([_hash_entries(log_slice) for log_slice in slices])
-    split_ids = np.concatenate([s.get_entries(s.log.entries.split_ids) for s in slices])
-    order = np.argsort(split_ids, kind="stable")
+    fragment_indices, slots, split_ids = (
+        np.concatenate([s.get_entries(getattr(s.log.entries, name)) for s in slices])
+        for name in ("fragment_indices", "slots", "split_ids")
+    )
+    steps = np.concatenate([log_slice.get_steps() for log_slice in slices])
+    order = np.lexsort((fragment_indices, slots, steps, split_ids))
     unique_ids, starts = np.unique(split_ids[order], return_index=True)
     return dict(zip(unique_ids.tolist(), np.split(hashes[order], starts[1:]), strict=True))
-
-
-def _count_earlier_occurrences(keys: Column) -> Column:
-    order = np.argsort(keys, kind="stable")
-    sorted_keys, indices = keys[order], np.arange(len(keys))
-    is_first = np.diff(sorted_keys, prepend=-1) != 0
-    counts = np.empty(len(keys), np.int64)
-    counts[order] = indices - np.maximum.accumulate(indices * is_first)
-    return counts
 
 
 def _hash_entries(log_slice: LogSlice, *extra_columns: Column) -> Column:

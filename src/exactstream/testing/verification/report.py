@@ -24,6 +24,7 @@ class ViolationKind(StrEnum):
     STEP_SEQUENCE = auto()
     BATCH_COUNT = auto()
     SPLIT_OWNER = auto()
+    ASSIGNMENT = auto()
     SPLIT_SEQUENCE = auto()
     REPLAY_MISMATCH = auto()
     REFERENCE_MISMATCH = auto()

@@ -1,11 +1,11 @@
-"""Checks within one run: step numbers, step sizes, batch counts and split ownership."""
+"""Checks within one run: step numbers, step sizes, batch counts and the assignment."""
 
 from collections.abc import Iterator
 
 import numpy as np
 
-from exactstream.order.ownership import get_owned_splits
 from exactstream.testing.events import DataEnded, LoggedSource, RunJoined
+from exactstream.testing.verification.assignment_checks import check_assignment
 from exactstream.testing.verification.log_reader import Column, WorkerLog
 from exactstream.testing.verification.report import Violation, ViolationKind, create_violations
 from exactstream.testing.verification.runs import LoggedRun
@@ -24,8 +24,8 @@ def check_run(run: LoggedRun) -> Iterator[Violation]:
             ViolationKind.SPLIT_SEQUENCE,
             f"{run} resumed a checkpoint with another seed, shuffle, split_count or packing",
         )
-    yield from _check_ranks(run)
-    yield from _check_step_sizes(run)
+    violations = [*_check_ranks(run), *_check_step_sizes(run)]
+    yield from violations or check_assignment(run)  # It needs steps that have all their items.
 
 
 def _check_ranks(run: LoggedRun) -> Iterator[Violation]:
@@ -39,7 +39,6 @@ def _check_ranks(run: LoggedRun) -> Iterator[Violation]:
         (ViolationKind.BATCH_COUNT, _has_ended_early, f"ended before batch {len(run.steps)}"),
         (ViolationKind.STEP_SIZE, _has_other_step_fields, "differ on a step's size or epoch"),
         (ViolationKind.STEP_SIZE, _has_wrong_item_counts, "have a batch of inconsistent length"),
-        (ViolationKind.SPLIT_OWNER, _has_foreign_splits, "received another rank's split"),
         (ViolationKind.EXCLUDED_ROW_DELIVERED, _has_paused_source, "received a paused source"),
     ]
     for kind, has_violation, description in rank_checks:
@@ -69,23 +68,28 @@ def _has_other_step_fields(run: LoggedRun, log: WorkerLog) -> bool:
     batch_count = len(log.batches.step)
     return any(
         (getattr(log.batches, name) != getattr(run.longest_log.batches, name)[:batch_count]).any()
-        for name in ("epoch", "global_row_count", "max_rank_row_count", "is_last_in_epoch")
+        for name in (
+            "epoch",
+            "global_row_count",
+            "max_rank_row_count",
+            "is_last_in_epoch",
+            "global_slot_count",
+        )
     )
+
+
+def _has_fragments(run: LoggedRun) -> bool:
+    return bool(run.settings.balance and run.settings.balance.unit == "fragment")
 
 
 def _has_wrong_item_counts(run: LoggedRun, log: WorkerLog) -> bool:
     item_counts = log.batches.row_count.astype(np.int64)
-    if run.settings.sequence_length is None:
+    if run.settings.sequence_length is None or _has_fragments(run):
         return not np.array_equal(np.diff(log.entry_offsets), item_counts)
     totals = np.concatenate([[0], np.cumsum(log.entries.token_counts, dtype=np.int64)])
     token_counts = np.diff(totals.take(log.entry_offsets, mode="clip"))
     expected = item_counts * run.settings.sequence_length - log.batches.padding_token_count
     return not np.array_equal(token_counts, expected)
-
-
-def _has_foreign_splits(run: LoggedRun, log: WorkerLog) -> bool:
-    owned = get_owned_splits(run.split_count, log.get_events(RunJoined)[0].rank, run.world_size)
-    return not np.isin(log.entries.split_ids, owned).all()
 
 
 def _has_paused_source(run: LoggedRun, log: WorkerLog) -> bool:
@@ -117,11 +121,15 @@ def _has_paused_source(run: LoggedRun, log: WorkerLog) -> bool:
 
 
 def _check_step_sizes(run: LoggedRun) -> Iterator[Violation]:
-    totals, maxima = np.zeros((2, len(run.steps)), np.int64)
+    totals, maxima, slot_totals = np.zeros((3, len(run.steps)), np.int64)
     for log in run.logs.values():
         row_counts = log.batches.row_count
         totals[: len(row_counts)] += row_counts
         maxima[: len(row_counts)] = np.maximum(maxima[: len(row_counts)], row_counts)
+        if _has_fragments(run):
+            first_counts = np.append(0, np.cumsum(log.entries.fragment_indices == 0))
+            row_counts = np.diff(first_counts.take(log.entry_offsets, mode="clip"))
+        slot_totals[: len(row_counts)] += row_counts
     is_complete = np.arange(len(run.steps)) < run.complete_step_count
 
     def find_mismatches(actual: Column, declared: Column) -> Column:
@@ -130,13 +138,14 @@ def _check_step_sizes(run: LoggedRun) -> Iterator[Violation]:
     batches, settings = run.longest_log.batches, run.settings
     batch_size = np.fromiter(map(settings.get_batch_size, run.steps.tolist()), np.int64)
     schedule = {0: settings.global_batch_size, **dict(settings.batch_size_changes)}
-    declared = batches.global_row_count.astype(np.int64)
+    declared = batches.count_slots()
     may_be_short = batches.is_last_in_epoch.astype(bool) & (not run.settings.drop_last)
     conditions = {
         f"do not have global_batch_size={schedule if len(schedule) > 1 else schedule[0]} rows": (
             (declared > batch_size) | (declared < np.where(may_be_short, 1, batch_size))
         ),
-        "do not have global_row_count rows": find_mismatches(totals, declared),
+        "do not have global_row_count rows": find_mismatches(totals, batches.global_row_count)
+        | find_mismatches(slot_totals, declared),
         "have a wrong max_rank_row_count": find_mismatches(maxima, batches.max_rank_row_count),
     }
     for description, is_wrong in conditions.items():

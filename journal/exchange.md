@@ -1,0 +1,31 @@
+# The exchange
+
+## Problem
+
+A split's owner was also the rank that trained on its items. With G = 2,048 and 1,016 workers, 16 ranks got three rows and all others
+waited for them. With fewer splits than workers, some ranks got no row at all. Items therefore have to move between workers, ahead of
+the step, without making `next()` more than a queue read.
+
+## Decisions
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| Who starts a transfer | The owner pushes; the consumer pulls | Pull. An owner then needs no plan and keeps no state per consumer, and a repeated request is harmless. After a change of the group, new consumers can ask the same owners for the same slots. It costs one more round trip, which prefetch hides. |
+| Who plans | Every rank, from an all-gather; the coordinator | The coordinator. An all-gather of costs is W² messages a step. The default assignment needs no costs and could be computed locally, but then addresses, receipts and releases would each need a second path. Only uneven steps are reported, so a job in which nothing moves sends no message and opens no port. |
+| Connections | All pairs; a relay process per machine; on demand | On demand, with 64 idle and 32 active outgoing and 192 accepted connections. All pairs exceed 1,024 descriptors. A relay per machine needs an election and is one more process whose death stalls eight workers. |
+| A failed connection | Retry with backoff; the consumer computes the item again; relay through the coordinator | Relay. Release 0.2 needed only rank 0's port, so a firewall between workers would otherwise stop an old job at its epoch's last step. The coordinator's channel is already reliable, so there is no retry loop. Computing a packed sequence again would need its split's cursor. |
+| Where it runs | The pipeline process; the trainer | The trainer's network thread. A job without a transform has no pipeline process, replicas share one, and `row_cost` is the trainer's function. The cost is lookahead: a pipeline process passes only the next 5 to 10 steps to the trainer. The 60 s of transformed steps behind them still absorb slow reads. |
+| Encoding | Pickle with an allowlist; a tagged MessagePack form | MessagePack. It keeps exact types, and creates an object of a user's class only for an imported dataclass or named tuple. |
+| A result without an encoding | Send the stored row; the consumer reads it by ID | By ID. The owner has dropped the stored row by the time that the step is planned, and keeping it would double the memory of every job for the few that need it. It costs a request per moved row. |
+| Replicas | One exchange per replica index; one replica fetches for all | Per replica index, with one plan. It multiplies the traffic, but replicas on different machines need their own copy anyway. |
+
+Reports name slots and fragment indices, not steps' ranks, and requests name slots too. The assignment takes `split % W` as an item's
+owner whoever has reported it, so a batch will not change when splits move between workers.
+
+## What failed
+
+- **Checksums per message were not enough.** A proxy that repeats a TCP segment's data turned one reply into two valid ones, and the
+  second answered the next request. With equal item counts, that would have delivered wrong rows without an error. A reply's checksum
+  is now seeded with its request. The same test then showed that a repeated proof passed for a request, so the handshake has its own seed.
+- **`verify` numbered a split's items by their order in one rank's log.** Once they can be on several ranks, that order is lost. Batches
+  now expose `slots` and `fragment_indices`, and `verify` repeats the assignment from them.

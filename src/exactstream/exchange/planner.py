@@ -1,0 +1,146 @@
+"""The coordinator's part of the exchange. It opens no socket, and sees an item only to relay it."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable
+
+import numpy as np
+from msgspec.structs import replace
+
+from exactstream.assignment.settings import BalanceSettings
+from exactstream.assignment.steps import ITEM_RECORD, assign_step
+from exactstream.exchange.messages import (
+    ExchangeEvent,
+    ExchangeRequest,
+    ItemPlans,
+    ItemReceipt,
+    ItemReport,
+    PeerAddress,
+    PlanEnd,
+    RelayedReply,
+    RelayedRequest,
+    StepPlan,
+)
+
+_MAX_STEPS_PER_MESSAGE = 16
+
+
+class ExchangePlanner:
+    """Assigns a step once every worker has reported it, and tells each where its items are.
+
+    A worker receives items from the workers with its own replica index.
+    """
+
+    def __init__(
+        self,
+        balance: BalanceSettings | None,
+        split_count: int,
+        world_size: int,
+        replica_count: int,
+        send_message: Callable[[int, ExchangeEvent], None],
+    ) -> None:
+        self._balance = balance
+        self._split_count = split_count
+        self._world_size = world_size
+        self._worker_count = worker_count = world_size * replica_count
+        self._send_message = send_message
+        self._addresses: dict[int, PeerAddress] = {}
+        self._reports: defaultdict[int, dict[int, bytes]] = defaultdict(dict)  # By step and worker.
+        self._report_stop_steps = [0] * worker_count
+        self._receipt_steps = dict.fromkeys(range(worker_count), 0)  # Of those that still train.
+        self._receipt_step_counts = Counter({0: worker_count})
+        self._planned_step_count = 0
+        self._announced_stop_step = math.inf
+        self._open_relays: set[tuple[int, int, int]] = set()  # Owner, consumer and request ID.
+
+    @property
+    def released_step(self) -> float:
+        """No worker will ask for an item of an earlier step."""
+        return min(self._receipt_step_counts, default=math.inf)
+
+    def handle_message(self, worker: int, message: ExchangeRequest) -> None:
+        if isinstance(message, ItemReport):
+            self._add_report(worker, message)
+        elif isinstance(message, ItemReceipt):
+            if worker in self._receipt_steps:
+                self.close_consumer(worker)
+                self._receipt_steps[worker] = message.stop_step
+                self._receipt_step_counts[message.stop_step] += 1
+        else:
+            if isinstance(message, RelayedRequest):
+                self._open_relays.add((message.peer, worker, message.request_id))
+            else:
+                self._open_relays.discard((worker, message.peer, message.request_id))
+            self._send_message(message.peer, replace(message, peer=worker))
+
+    def close_consumer(self, worker: int) -> None:
+        """Keep no item for `worker`. It still serves its own."""
+        if (step := self._receipt_steps.pop(worker, None)) is not None:
+            self._receipt_step_counts[step] -= 1
+            if not self._receipt_step_counts[step]:
+                del self._receipt_step_counts[step]
+
+    def list_awaited_workers(self) -> list[int]:
+        """Return the owners of relayed requests, or else those that delay the next plan."""
+        if self._open_relays or not self._reports:
+            return sorted({owner for owner, _, _ in self._open_relays})
+        reports = self._reports[min(self._reports)]
+        return [worker for worker in range(self._worker_count) if worker not in reports]
+
+    def end_waits(self, departed: set[int], describe_departure: Callable[[list[int]], str]) -> None:
+        """Answer everything that waits for one of the `departed` workers, which serve no more."""
+        for relay in sorted(relay for relay in self._open_relays if relay[0] in departed):
+            self._open_relays.remove(relay)
+            owner, consumer, request_id = relay
+            reply = RelayedReply(owner, request_id, b"", describe_departure([owner]))
+            self._send_message(consumer, reply)
+        if departed and self._reports:
+            stop_step = min(self._report_stop_steps[worker] for worker in departed)
+            if stop_step <= max(self._reports) and stop_step < self._announced_stop_step:
+                self._announced_stop_step = stop_step
+                workers = [w for w in sorted(departed) if self._report_stop_steps[w] == stop_step]
+                message = PlanEnd(stop_step, describe_departure(workers))
+                for worker in range(self._worker_count):
+                    self._send_message(worker, message)
+
+    def _add_report(self, worker: int, report: ItemReport) -> None:
+        self._addresses[worker] = report.address
+        steps = []
+        for step, records in report.steps:
+            self._reports[step][worker] = records
+            self._report_stop_steps[worker] = step + 1
+            if len(self._reports[step]) == self._worker_count:
+                steps.append(step)
+        while steps:  # A run's first step does not wait for the plans of the next ones.
+            count = min(max(1, self._planned_step_count), _MAX_STEPS_PER_MESSAGE)
+            self._send_plans(steps[:count])
+            del steps[:count]
+
+    def _send_plans(self, steps: list[int]) -> None:
+        planned_steps = [self._plan_step(step) for step in steps]
+        self._planned_step_count += len(steps)
+        released_step = int(min(self.released_step, steps[0]))
+        for worker in range(self._worker_count):
+            rank = worker % self._world_size
+            plans, owners = [], set[int]()
+            for plan, items, owner_ranks, offsets in planned_steps:
+                selection = slice(offsets[rank], offsets[rank + 1])
+                plans.append(StepPlan(plan.step, plan.summary, items[selection].tobytes()))
+                owners.update(owner_ranks[selection])
+            owners.discard(rank)
+            addresses = {owner: self._addresses[worker - rank + owner] for owner in owners}
+            self._send_message(worker, ItemPlans(plans, addresses, released_step))
+
+    def _plan_step(self, step: int) -> tuple[StepPlan, np.ndarray, list[int], list[int]]:
+        """Return the step's summary, all ranks' items and their owners, and each rank's offset."""
+        reports = self._reports.pop(step)
+        parts = [reports[rank] for rank in range(self._world_size)]
+        records = np.frombuffer(b"".join(parts), ITEM_RECORD)
+        counts = [len(part) // ITEM_RECORD.itemsize for part in parts]
+        indices, microbatches, offsets, summary = assign_step(
+            records, self._split_count, self._world_size, self._balance
+        )
+        owners = np.arange(self._world_size).repeat(counts)[indices]
+        columns = (owners, records["slot"][indices], records["fragment"][indices], microbatches)
+        items = np.stack(columns, axis=1, dtype="<i8")
+        return StepPlan(step, summary, b""), items, owners.tolist(), offsets.tolist()

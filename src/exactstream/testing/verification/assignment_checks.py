@@ -1,0 +1,88 @@
+"""Checks that each rank of a run has received the items that the assignment gives it."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from exactstream.assignment.steps import ITEM_RECORD, assign_step
+from exactstream.order.ownership import get_owner
+from exactstream.testing.verification.log_reader import Column
+from exactstream.testing.verification.report import Violation, ViolationKind, create_violations
+from exactstream.testing.verification.runs import LoggedRun, LogSlice, iterate_slices
+
+_ENTRIES_PER_CHUNK = 1 << 22  # Bounds the memory.
+_STEP, _RANK, _SLOT, _FRAGMENT, _TOKEN_COUNT = range(5)
+
+
+def check_assignment(run: LoggedRun) -> Iterator[Violation]:
+    """Repeat the assignment of each step that all ranks have logged."""
+    moved_steps: list[Column] = []
+    wrong_ranks = set()
+    for rank, log in run.logs.items():
+        split_ids, slots = log.entries.split_ids.astype(np.int64), log.entries.slots
+        is_moved = get_owner(split_ids, run.world_size) != rank
+        # Logs without slots come from releases in which no item moved.
+        if (
+            slots.astype(np.int64) % run.split_count != split_ids if len(slots) else is_moved
+        ).any():
+            wrong_ranks.add(rank)
+        elif len(slots):
+            moved_steps.append(log.batches.step.repeat(np.diff(log.entry_offsets))[is_moved])
+    description = f"{run}: ranks that received an item of a wrong split"
+    yield from create_violations(ViolationKind.SPLIT_OWNER, description, sorted(wrong_ranks))
+    if wrong_ranks or not any(len(log.entries.slots) for log in run.logs.values()):
+        return
+    steps = run.steps[: run.complete_step_count]
+    if not run.settings.balance:
+        counts = np.array([log.batches.row_count[: len(steps)] for log in run.logs.values()])
+        is_uneven = np.ptp(counts.astype(np.int64), axis=0) > 1
+        steps = steps[is_uneven | np.isin(steps, np.concatenate(moved_steps))]
+    wrong_steps = [int(e[0, _STEP]) for e in _iterate_steps(run, steps) if not _is_right(run, e)]
+    description = f"{run}: steps that break the assignment of items to ranks"
+    yield from create_violations(ViolationKind.ASSIGNMENT, description, wrong_steps)
+
+
+def _iterate_steps(run: LoggedRun, steps: Column) -> Iterator[Column]:
+    """Yield a matrix with the entries of each of `steps`, by rank and in the order of its batch."""
+    ranks = {id(log): rank for rank, log in run.logs.items()}
+    step_count = 1 + _ENTRIES_PER_CHUNK // run.settings.global_batch_size
+    for chunk_index in np.unique(steps // step_count).tolist():
+        chunk = steps[steps // step_count == chunk_index]
+        slices = iterate_slices(run, range(chunk[0], chunk[-1] + 1))
+        if parts := [_list_entries(part, ranks[id(part.log)], chunk) for part in slices]:
+            entries = np.concatenate(parts)
+            entries = entries[np.lexsort((entries[:, _RANK], entries[:, _STEP]))]
+            groups = np.split(entries, np.flatnonzero(np.diff(entries[:, _STEP])) + 1)
+            yield from filter(len, groups)
+
+
+def _list_entries(log_slice: LogSlice, rank: int, steps: Column) -> Column:
+    logged, entry_steps = log_slice.log.entries, log_slice.get_steps()
+    columns = map(
+        log_slice.get_entries, (logged.slots, logged.fragment_indices, logged.token_counts)
+    )
+    entries = np.stack([entry_steps, np.full(len(entry_steps), rank), *columns], 1, dtype=np.int64)
+    return entries[np.isin(entry_steps, steps)]
+
+
+def _is_right(run: LoggedRun, entries: Column) -> bool:
+    balance, sequence_length = run.settings.balance, run.settings.sequence_length
+    lengths = entries[:, _TOKEN_COUNT]
+    is_fragment = bool(balance and balance.unit == "fragment")
+    starts = np.flatnonzero((entries[:, _FRAGMENT] == 0) | is_fragment)
+    ranks, records = entries[starts, _RANK], np.zeros(len(starts), ITEM_RECORD)
+    records["slot"], records["fragment"] = entries[starts, _SLOT], entries[starts, _FRAGMENT]
+    records["cost"] = 1
+    if balance and balance.has_row_cost:  # The logs lack the costs.
+        return bool(balance.unit or np.ptp(np.bincount(ranks, minlength=run.world_size)) <= 1)
+    if balance and sequence_length:
+        token_counts, squares = (np.add.reduceat(v, starts) for v in (lengths, lengths**2))
+        padding_counts = 0 if is_fragment else sequence_length - token_counts
+        records["token_count"] = token_counts = token_counts + padding_counts
+        records["cost"] = token_counts + balance.attention_cost * (squares + padding_counts**2)
+    if balance and records["token_count"].max() > (balance.max_microbatch_tokens or np.inf):
+        return False
+    expected = assign_step(records, run.split_count, run.world_size, balance)
+    expected_ranks = np.arange(run.world_size).repeat(np.diff(expected.rank_offsets))
+    is_in_order = np.array_equal(expected.indices, np.arange(len(records)))
+    return is_in_order and np.array_equal(expected_ranks, ranks)
