@@ -118,6 +118,7 @@ class RandomCorpus:
 def build_copy(generator, data_directory, location, options):
     """Build with random ranks, after an interruption at a random progress report."""
     options = options | {"always_copy": True, "block_bytes": 1024, "timeout_seconds": 20}
+    options["max_temporary_bytes"] = generator.choice([0, 100_000, None])
     report_numbers, world_size = count(-generator.randrange(40)), generator.choice([1, 3])
 
     def interrupt_build(*_):

@@ -27,6 +27,8 @@ A, B, C = map(list_keys, "abc")
 build_copy = partial(rebuild_index, always_copy=True)
 build_in_place = partial(rebuild_index, prefer_in_place=True)
 
+STAGED_BUILD = ["index", "data", "index", "--always-copy", "--max-temporary-bytes=0"]
+
 
 @pytest.fixture(autouse=True)
 def write_corpus(tmp_path, monkeypatch):
@@ -200,7 +202,7 @@ def test_killed_takedown_can_be_superseded():
 def test_failed_takedown_blocks_no_other_and_can_be_repeated(monkeypatch):
     build_copy()
     write_keys("b.jsonl.gz", B)
-    run_killed_command("upload_file", "sidecars/", "index", "data", "index", "--always-copy")
+    run_killed_command("upload_file", "sidecars/", *STAGED_BUILD)
     inject_call(monkeypatch, "delete_objects", "sidecars/", raise_storage_error, is_after=True)
     with pytest.raises(StorageError, match="injected"):
         remove_copies("index", paths=["b.jsonl.gz"])
@@ -216,7 +218,7 @@ def test_failed_takedown_blocks_no_other_and_can_be_repeated(monkeypatch):
 def test_takedown_deletes_what_a_killed_build_staged_under_another_path(options):
     rebuild_index()
     write_keys("merged.jsonl.gz", B + A)
-    run_killed_command("upload_file", "sidecars/", "index", "data", "index", "--always-copy")
+    run_killed_command("upload_file", "sidecars/", *STAGED_BUILD)
     assert "a7" in find_markers("index")
     remove_copies("index", **options)
     assert not find_markers("index")
@@ -257,7 +259,7 @@ def test_stalled_deletion_removes_no_sidecar_of_the_next_build(monkeypatch, is_p
         futures = []
         inject_call(monkeypatch, "delete_objects", "sidecars/", start_build)
         try:
-            build_copy()
+            build_copy(max_temporary_bytes=0)
         finally:
             is_deleted.set()
     futures[0].result()
@@ -267,7 +269,7 @@ def test_stalled_deletion_removes_no_sidecar_of_the_next_build(monkeypatch, is_p
 def test_late_deletion_removes_no_sidecar_of_the_next_build():
     write_keys("a.jsonl", keys := list_keys("a", 2000))
     write_keys("b.jsonl.gz", B)
-    run_killed_command("upload_file", "sidecars/", "index", "data", "index", "--always-copy")
+    run_killed_command("upload_file", "sidecars/", *STAGED_BUILD)
     (path,) = Path("index/sidecars").iterdir()
     rebuild_index(always_copy=True)
     rebuild_index()

@@ -73,7 +73,7 @@ def test_restart_deletes_the_staged_rows(
 ):
     inject_action(monkeypatch, function_name, interrupt_build)
     with pytest.raises(KeyboardInterrupt):
-        run_build(tmp_path)
+        run_build(tmp_path, max_temporary_bytes=0)
     assert len(list(tmp_path.glob("index/sidecars/*"))) == 6
     if is_file_deleted:
         (tmp_path / "data/000.jsonl.zst").unlink()
@@ -81,7 +81,9 @@ def test_restart_deletes_the_staged_rows(
     assert_clean_copy(tmp_path, ROWS[100 * is_file_deleted :])
 
 
-@pytest.mark.parametrize("name", ["run_task", "collect_files", "plan_copy", "publish_index"])
+@pytest.mark.parametrize(
+    "name", ["read_previous_files", "collect_files", "plan_copy", "publish_index"]
+)
 def test_equal_concurrent_builds_both_succeed(tmp_path, monkeypatch, name):
     summaries = []
     inject_action(monkeypatch, name, lambda: summaries.append(run_build(tmp_path)))
@@ -89,7 +91,7 @@ def test_equal_concurrent_builds_both_succeed(tmp_path, monkeypatch, name):
     assert_clean_copy(tmp_path)
 
 
-@pytest.mark.parametrize("name", ["run_task", "collect_files", "publish_index"])
+@pytest.mark.parametrize("name", ["read_previous_files", "collect_files", "publish_index"])
 @pytest.mark.parametrize("prefer_in_place", [False, True])
 def test_later_of_two_different_builds_is_refused(tmp_path, monkeypatch, name, prefer_in_place):
     inject_action(monkeypatch, name, lambda: run_build(tmp_path, exclude="000*"))
@@ -138,12 +140,11 @@ def test_damaged_replaced_build_does_not_fail_later_builds(tmp_path, caplog):
     assert "all are kept" in caplog.text
 
 
-def run_program(directory, preamble):
+def run_program(directory, preamble, max_temporary_bytes=None):
     """Build in a process whose TMPDIR is `directory`/temporary, after it has run `preamble`."""
     (directory / "temporary").mkdir()
-    program = (
-        f"import os, resource, exactstream\n{preamble}\nexactstream.build_index('data', 'index')"
-    )
+    program = f"import os, resource, exactstream\n{preamble}\n"
+    program += f"exactstream.build_index('data', 'index', {max_temporary_bytes=})"
     environment = os.environ | {"TMPDIR": str(directory / "temporary")}
     return subprocess.run(
         [sys.executable, "-Bc", program],
@@ -154,17 +155,21 @@ def run_program(directory, preamble):
     )
 
 
-@pytest.mark.parametrize("prefix", ["sidecars", "copies"])
-def test_kill_during_an_upload_leaves_no_temporary_file(tmp_path, prefix):
+@pytest.mark.parametrize(
+    ("prefix", "byte_count"), [("sidecars", 0), ("copies", 0), ("copies", None)]
+)
+def test_kill_during_an_upload_leaves_no_temporary_file(tmp_path, prefix, byte_count):
     preamble = (
         "from exactstream.storage.posix import PosixStore\n"
         "PosixStore.upload_file = lambda store, name, path, upload=PosixStore.upload_file: "
         f"os.kill(os.getpid(), 9) if name.startswith({prefix!r}) else upload(store, name, path)"
     )
-    assert run_program(tmp_path, preamble).returncode == -signal.SIGKILL
+    assert run_program(tmp_path, preamble, byte_count).returncode == -signal.SIGKILL
     assert not list((tmp_path / "temporary").iterdir())
 
 
-def test_failed_write_names_the_temporary_directory(tmp_path):
-    result = run_program(tmp_path, "resource.setrlimit(resource.RLIMIT_FSIZE, (999, 999))")
+@pytest.mark.parametrize(("byte_count", "limit"), [(0, 999), (None, 20_000)])
+def test_failed_write_names_the_temporary_directory(tmp_path, byte_count, limit):
+    preamble = f"resource.setrlimit(resource.RLIMIT_FSIZE, ({limit}, {limit}))"
+    result = run_program(tmp_path, preamble, byte_count)
     assert re.search(f"TMPDIR.*{tmp_path}/temporary", result.stderr.splitlines()[-1])

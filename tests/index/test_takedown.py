@@ -182,7 +182,7 @@ def test_copies_of_a_failed_build_are_erased(corpus, failing_step, has_published
         function_name = "publish_index" if failing_step == "block_table" else failing_step
         patch.setattr(builder, function_name, raise_storage_error)
         old_objects = corpus.index.list_objects()
-        corpus.build_index()
+        corpus.build_index(max_temporary_bytes=0 if failing_step == "collect_files" else None)
     if failing_step == "block_table":
         new_objects = set(corpus.index.list_objects()).difference(old_objects)
         corpus.index.delete_objects([name for name, _ in new_objects if name.endswith(".blocks")])

@@ -41,11 +41,12 @@ def test_killed_rebuild_leaves_no_erased_text(location, name, keys):
     write_keys(f"{name}.jsonl.gz", keys)
     write_keys("z.jsonl.gz", list_keys("z"))
     command = ["index", "data", location, "--always-copy", "--previous-index=index"]
-    run_killed_command("write_object", "scans/", *command)
+    run_killed_command("write_object", "scans/", *command, "--max-temporary-bytes=0")
     assert {"b7", "z7"} & find_markers(location) == {"z7"}
 
 
-def test_rebuild_leaves_no_erased_text_in_object_versions(bucket):
+@pytest.mark.parametrize("max_temporary_bytes", [0, None])
+def test_rebuild_leaves_no_erased_text_in_object_versions(bucket, max_temporary_bytes):
     write_keys("b.jsonl.gz", B)
     rebuild_index(bucket.url, always_copy=True)
     remove_copies(bucket.url, row_ids=[207])
@@ -57,7 +58,7 @@ def test_rebuild_leaves_no_erased_text_in_object_versions(bucket):
             Bucket=bucket.name, VersioningConfiguration={"Status": "Enabled"}
         )
         write_keys("b.jsonl.gz", [*B, "appended"])
-        rebuild_index(bucket.url, always_copy=True)
+        rebuild_index(bucket.url, always_copy=True, max_temporary_bytes=max_temporary_bytes)
         for version in client.list_object_versions(Bucket=bucket.name)["Versions"]:
             source = {"Bucket": bucket.name} | {key: version[key] for key in ("Key", "VersionId")}
             content = client.get_object(**source)["Body"].read()
@@ -72,6 +73,7 @@ def test_copy_has_the_other_rows_of_a_withheld_file(monkeypatch, world_size, pro
     remove_copies("index", row_ids=[207])
     write_keys("b.jsonl.gz", B + C)
     options = {"always_copy": True, "world_size": world_size, "process_count": process_count}
+    options["max_temporary_bytes"] = 0
     with ThreadPoolExecutor(world_size) as executor:
         list(executor.map(lambda rank: rebuild_index(rank=rank, **options), range(world_size)))
     assert read_keys(excluded_row_ids=[207]) == find_markers("index") == {*A, *B, *C} - {"b7"}

@@ -25,9 +25,9 @@ from exactstream.cli.output import (
 from exactstream.cli.token_arguments import add_token_options, create_token_options
 from exactstream.estimation.index_cost import IndexEstimate, estimate_index
 from exactstream.index.build import IndexSummary, build_index, choose_scan_options
-from exactstream.index.builder import ReportProgress
 from exactstream.index.listing import list_data_files
 from exactstream.index.selection import SelectionRequest
+from exactstream.index.task_runner import ReportProgress
 from exactstream.runtime.environment import detect_rank
 from exactstream.storage import StorageOptions, open_store
 
@@ -110,6 +110,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="scanning processes (default: one per available core)",
     )
     parser.add_argument(
+        "--max-temporary-bytes",
+        type=int,
+        metavar="COUNT",
+        help="space in TMPDIR for rows that await their shuffle (default: half of the free space)",
+    )
+    parser.add_argument(
         "--distributed",
         action="store_true",
         help="share the work among the ranks of a launcher (RANK and WORLD_SIZE, or Slurm)",
@@ -158,6 +164,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             prefer_in_place=arguments.prefer_in_place,
             always_copy=arguments.always_copy,
             process_count=arguments.processes,
+            max_temporary_bytes=arguments.max_temporary_bytes,
             rank=rank,
             world_size=world_size,
             timeout_seconds=arguments.timeout,

@@ -11,12 +11,14 @@ from msgspec.structs import replace
 
 from exactstream.index.build_plan import BuildPlan
 from exactstream.index.builder import RankBuilder
+from exactstream.index.copy_decision import is_copy_certain
 from exactstream.index.file_table import ScanOptions
 from exactstream.index.kept_blocks import plan_scan_tasks
 from exactstream.index.layout import Root
 from exactstream.index.listing import DataFile
 from exactstream.index.reader import read_root
 from exactstream.index.scan import TaskInputs
+from exactstream.index.shuffled.groups import divide_scan_by_groups
 from exactstream.storage import StorageOptions, Store, open_store
 
 _MIN_SAMPLE_FILE_COUNT = 4
@@ -88,8 +90,11 @@ def _build_sample(
     location = data_store.location
     tasks = plan_scan_tasks(None, location, files, options, "")
     with TemporaryDirectory() as directory, closing(open_store(directory)) as store:
+        plan = BuildPlan("sample", "", location, files, tasks, options, allow_damaged, None, [], {})
+        if is_copy_certain(files, options, False, data_store, store):
+            plan = divide_scan_by_groups(plan._replace(is_copy_certain=True), options, 1)
         RankBuilder(
-            BuildPlan("sample", "", location, files, tasks, options, allow_damaged, None, [], {}),
+            plan,
             TaskInputs(location, directory, storage_options, {}),
             data_store,
             store,

@@ -168,7 +168,7 @@ class FileScan:
         max_block_bytes: The largest decoded block of compressed JSON Lines to read in place.
         read_range: Returns the bytes between two offsets, bypassing the buffer of `stream`.
         path: The file's path, relative to the data location.
-        sidecar_level: The zstd level for the sidecar of JSON Lines.
+        sidecar_level: The zstd level for the sidecar of JSON Lines, or 0 to leave it empty.
         hash_lines: Receives all rows of JSON Lines, so that no block is read again to hash it.
         read_other_head: Takes a path and a size. Returns up to that many first bytes of the file,
             or nothing if it is absent.

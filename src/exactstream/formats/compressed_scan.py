@@ -15,7 +15,7 @@ from typing import NamedTuple
 import msgspec
 import zstandard
 
-from exactstream.formats.base import BlockRecord, DamagedFileError, FileScan, create_extent
+from exactstream.formats.base import BlockRecord, DamagedFileError, Extent, FileScan, create_extent
 from exactstream.formats.compressed import Chunk, CompressionCodec, CorruptStreamError, SeekPoint
 from exactstream.formats.json_rows import AT_HEADER
 from exactstream.formats.json_scan import (
@@ -30,6 +30,7 @@ from exactstream.formats.json_scan import (
 
 # Windows and the bytes that two blocks share add at most this much to the reads of an epoch.
 _MAX_OVERHEAD_FRACTION = 0.08
+_EMPTY_EXTENT = Extent(0, 0, 0, is_in_sidecar=True)
 
 
 def scan_compressed_file(scan: FileScan, codec: CompressionCodec) -> Iterator[BlockRecord]:
@@ -158,8 +159,10 @@ class _BlockCutter:
     def _copy_rows(self, size: int) -> Iterator[ScannedBlock]:
         while size:
             block_size = min(find_block_stop(self._text, self._scan.block_bytes) or size, size)
-            text = bytes(self._text[:block_size])
-            extent = self._scan.sidecar.append_extent(self._compressor.compress(text))
+            text = bytes(memoryview(self._text)[:block_size])
+            extent = _EMPTY_EXTENT
+            if self._scan.sidecar_level:
+                extent = self._scan.sidecar.append_extent(self._compressor.compress(text))
             row_count, layout = inspect_lines(text, self._scan)
             self._consume_text(block_size, row_count)
             size -= block_size

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from io import BytesIO
+from itertools import repeat
 from typing import Any
 
 import msgspec
@@ -199,13 +200,8 @@ class JsonLinesDecoder:
         )
 
     def encode_rows(self, block: Block, payload: Payload) -> list[bytes]:
-        columns, lines = self._options.columns, self.extract_lines(block, payload)
-        if not columns and block.decoded_byte_count <= _MAX_UNCHECKED_LINE_BYTES:
-            with suppress(ValueError, OverflowError):
-                rows = list(map(from_json, lines))
-                if _ROW_TYPES.issuperset(map(type, rows)):
-                    return list(map(_encode_message, rows))
-        return [_encode_line(line, columns) for line in lines]
+        lines = self.extract_lines(block, payload)
+        return encode_lines(lines, decode_lines(lines), self._options.columns)
 
     def get_copy_codec(self, file: FileRecord) -> ByteRowCodec:
         return get_byte_row_codec(self._decode_copied_row if self._has_options else _decode_message)
@@ -263,18 +259,28 @@ def _find_line_offsets(text: bytes, expected_line_count: int) -> Any:
     return [*offsets, len(text)]
 
 
-def _encode_line(line: bytes, columns: Sequence[str] | None) -> bytes:
-    """Return the parsed row as MessagePack, or else a line in an extension value.
+def encode_lines(
+    lines: Sequence[bytes], decoded: DecodedRows, columns: Sequence[str] | None
+) -> list[bytes]:
+    """Return each parsed row as MessagePack, or else a line in an extension value.
 
     MessagePack cannot hold bad rows, integers beyond 64 bits and lone surrogates. Only the line of
     a bad row keeps content outside `columns`.
     """
-    try:
-        row = decode_line(line)
-    except ValueError:
-        return _encode_message(msgspec.msgpack.Ext(0, line))
+    rows, errors = decoded
     if columns:
-        row = {name: row[name] for name in columns if name in row}
+        rows = [row and {name: row[name] for name in columns if name in row} for row in rows]
+    with suppress(ValueError, OverflowError):
+        results = list(map(_encode_message, rows))
+        for index in errors:
+            results[index] = _encode_line(lines[index], None, columns)
+        return results
+    return list(map(_encode_line, lines, rows, repeat(columns)))
+
+
+def _encode_line(line: bytes, row: Row | None, columns: Sequence[str] | None) -> bytes:
+    if row is None:
+        return _encode_message(msgspec.msgpack.Ext(0, line))
     try:
         return _encode_message(row)
     except (ValueError, OverflowError):

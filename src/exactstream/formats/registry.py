@@ -20,6 +20,7 @@ _FORMATS = {
     "mds": (rb"(?!)", r"mds(\.(zstd|gz|bz2|br|snappy))?"),
     "webdataset": (rb"(?!)", r"(?<!json\.)(?<!jsonl\.)(tar|tar\.gz|tgz)"),
 }
+JSON_FORMATS = ("jsonl", "jsonl_gzip", "jsonl_zstd")
 TOKEN_FORMATS = ("megatron", "token_array")
 MEGATRON_MAGIC = b"MMIDIDX\0\0"
 _EXTENSION = re.compile(

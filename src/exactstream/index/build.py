@@ -15,7 +15,8 @@ from exactstream.formats.registry import find_format_by_extension
 from exactstream.formats.token_options import TokenFileOptions
 from exactstream.index import distributed
 from exactstream.index.build_plan import BuildPlan
-from exactstream.index.builder import RankBuilder, ReportProgress
+from exactstream.index.builder import RankBuilder
+from exactstream.index.copy_decision import is_copy_certain
 from exactstream.index.file_table import FileTable, IndexedFile, ScanOptions
 from exactstream.index.index_log import read_index_log
 from exactstream.index.kept_blocks import plan_scan_tasks
@@ -33,9 +34,10 @@ from exactstream.index.previous_build import (
 from exactstream.index.recovery import recover_build, restore_tables
 from exactstream.index.scan import TaskInputs, compute_key
 from exactstream.index.selection import IgnoredFile, SelectionRequest
-from exactstream.index.shuffled.groups import find_kept_files
+from exactstream.index.shuffled.groups import divide_scan_by_groups, find_kept_files
 from exactstream.index.sidecars import delete_incomplete_results
 from exactstream.index.takedown import inherit_tombstones, list_absent_ids
+from exactstream.index.task_runner import ReportProgress
 from exactstream.index.tombstone_list import read_tombstones
 from exactstream.storage import Location, StorageOptions, open_store
 from exactstream.validation import (
@@ -116,6 +118,7 @@ def build_index(
     # and the copy takes storage. Turn it on for a long run on a file system. See the same entry.
     always_copy: bool = False,
     process_count: int | None = None,
+    max_temporary_bytes: int | None = None,
     rank: int = 0,
     world_size: int = 1,
     timeout_seconds: float = 3600.0,
@@ -158,6 +161,8 @@ def build_index(
             object stores, or if most of the data has no small blocks.
         always_copy: Whether the index holds a shuffled copy in every case.
         process_count: The number of scanning processes. The default is one per available core.
+        max_temporary_bytes: The space in `TMPDIR` for the rows that await their shuffle, by default
+            half of the free space. Rows that do not fit pass through `index_location`.
         rank: This caller's number among the `world_size` callers that share the work. All of them
             return once rank 0 has published the index.
         world_size: The number of callers. It is never read from the environment.
@@ -177,6 +182,8 @@ def build_index(
         build_index("s3://corpus/web", "s3://corpus/web-index", pattern="**/*.jsonl.zst")
     """
     check_optional_count("process_count", process_count)
+    if max_temporary_bytes is not None:
+        check_integer("max_temporary_bytes", max_temporary_bytes, 0)
     check_rank(rank, check_integer("world_size", world_size, 1))
     check_number("timeout_seconds", timeout_seconds, 0)
     if token_files is not None:
@@ -260,7 +267,10 @@ def build_index(
             confirm_deletions or "",
             log_state,
             previous_index,
+            is_copy_certain(files, options, bool(kept_files), data_store, index_store),
         )
+        if plan.is_copy_certain:
+            plan = divide_scan_by_groups(plan, scan_options, world_size)
         RankBuilder(
             plan,
             inputs,
@@ -272,6 +282,7 @@ def build_index(
             timeout_seconds,
             process_count,
             report_progress,
+            max_temporary_bytes,
         ).run_build()
         root, table = recover_build(index_store, allow_damaged_index=False)
     summary = _create_summary(index_store.location, root, table, ignored_files)

@@ -5,8 +5,11 @@ from __future__ import annotations
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
+
 from exactstream.errors import DataError
-from exactstream.formats.registry import TOKEN_FORMATS
+from exactstream.formats.registry import JSON_FORMATS, TOKEN_FORMATS
 from exactstream.index.file_identity import PreviousFiles, identify_files
 from exactstream.index.file_table import IndexedFile, ScanOptions
 from exactstream.index.index_log import IndexState
@@ -28,6 +31,8 @@ class BuildPlan(NamedTuple):
         digest_tasks: They finish before any of `tasks` starts.
         kept_files: By path, the summaries of the files whose copy is kept, and which have no task.
         log_state: That of the index location before anything else was read from it.
+        is_copy_certain: Whether the build makes a shuffled copy, whatever its scan finds.
+        group_lengths: If each rank builds whole groups of that copy, their numbers of `tasks`.
     """
 
     key: str
@@ -44,10 +49,15 @@ class BuildPlan(NamedTuple):
     confirmation_key: str = ""
     log_state: IndexState = IndexState()
     previous_index: Location | None = None
+    is_copy_certain: bool = False
+    group_lengths: Sequence[int] = ()
 
 
 def iterate_scanned_files(plan: BuildPlan, store: Store) -> Iterator[tuple[DataFile, ScannedFile]]:
-    """Yield each file with its scan result. Only a few results are in memory at once."""
+    """Yield each file with its scan result. Only a few results are in memory at once.
+
+    `plan` must have no `group_lengths`.
+    """
     linked_paths = {file.source_path for file in plan.files if file.source_path != file.path}
     linked_results: dict[str, ScannedFile] = {}
     results = iterate_task_results(plan.tasks, store, list[ScannedFile])
@@ -59,16 +69,11 @@ def iterate_scanned_files(plan: BuildPlan, store: Store) -> Iterator[tuple[DataF
         yield file, scanned
 
 
-def collect_files(
-    plan: BuildPlan, previous_files: PreviousFiles, store: Store
-) -> tuple[list[IndexedFile], list[ScannedFile]]:
-    """Return the entries of the file table, and the summary of each file's scan result.
-
-    Raises:
-        DataError: A file is damaged, no file has rows, or only some files are token files.
-    """
-    summaries = [scanned.get_summary() for _, scanned in iterate_scanned_files(plan, store)]
-    files = [
+def describe_files(
+    plan: BuildPlan, files: Sequence[DataFile], summaries: Sequence[ScannedFile]
+) -> list[IndexedFile]:
+    """Return the files' entries, without what `identify_files` adds."""
+    return [
         IndexedFile(
             file.path,
             file.size,
@@ -81,8 +86,43 @@ def collect_files(
             sample_digest=scanned.sample_digest,
             sample_key=scanned.sample_key,
         )
-        for file, scanned in zip(plan.files, summaries, strict=True)
+        for file, scanned in zip(files, summaries, strict=True)
     ]
+
+
+def set_copy_checksums(
+    plan: BuildPlan, files: Sequence[IndexedFile], summaries: Sequence[ScannedFile]
+) -> list[IndexedFile]:
+    """Give JSON Lines in a shuffled copy a checksum that is the same with and without a sidecar.
+
+    An unchanged file keeps that of the previous copy, so its group can be repaired under its key.
+    """
+    build, checksums = plan.previous_build, {}
+    if build and build.root.copy and build.table.options == plan.options:
+        checksums = {(f.path, f.size, f.digest): f.checksum for f in build.table.files}
+
+    def set_checksum(file: IndexedFile, scanned: ScannedFile) -> IndexedFile:
+        if scanned.format_name not in JSON_FORMATS:
+            return file
+        checksum = xxh3_64_intdigest(b"%d" % scanned.decoded_byte_count, file.digest)
+        return replace(file, checksum=checksums.get((file.path, file.size, file.digest), checksum))
+
+    return list(map(set_checksum, files, summaries))
+
+
+def collect_files(
+    plan: BuildPlan, previous_files: PreviousFiles, store: Store
+) -> tuple[list[IndexedFile], list[ScannedFile]]:
+    """Return the entries of the file table, and the summary of each file's scan result.
+
+    Raises:
+        DataError: A file is damaged, no file has rows, or only some files are token files.
+    """
+    results = iterate_task_results(plan.tasks, store, list[ScannedFile])
+    paths = (file.source_path for task in plan.tasks for file in task.files)
+    scanned = {path: result.get_summary() for path, result in zip(paths, results, strict=True)}
+    summaries = [plan.kept_files.get(f.path) or scanned[f.source_path] for f in plan.files]
+    files = describe_files(plan, plan.files, summaries)
     _check_damage(files, plan, store)
     if not any(file.row_count for file in files):
         raise DataError(f"the data files under {plan.data_location} have no rows")

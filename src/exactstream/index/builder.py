@@ -1,7 +1,6 @@
 """One rank's part in a build: its tasks of each phase, and on rank 0 the steps between them."""
 
 import logging
-import os
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
@@ -10,10 +9,17 @@ from functools import partial
 from exactstream.errors import CoordinationError, DataError, StorageError
 from exactstream.index import distributed
 from exactstream.index.build_check import BuildCheck
-from exactstream.index.build_plan import BuildPlan, collect_files, find_withheld_files
+from exactstream.index.build_plan import (
+    BuildPlan,
+    collect_files,
+    find_withheld_files,
+    set_copy_checksums,
+)
+from exactstream.index.copy_decision import needs_copy
 from exactstream.index.erased_content import read_erased_content
 from exactstream.index.file_identity import PreviousFiles, mark_ambiguous_files, mark_edited_files
 from exactstream.index.file_table import FileTable, IndexedFile, RowMove
+from exactstream.index.group_builder import GroupBuilder, count_bytes
 from exactstream.index.index_log import read_index_log
 from exactstream.index.layout import encode_object
 from exactstream.index.lost_files import apply_confirmation, find_successor_ids, list_assumed_moves
@@ -38,22 +44,20 @@ from exactstream.index.scan import (
     run_task,
     scan_file,
 )
-from exactstream.index.scan_pool import run_tasks_in_processes
 from exactstream.index.shuffled.groups import plan_copy
 from exactstream.index.shuffled.objects import GroupManifest, write_group_manifests
+from exactstream.index.shuffled.repair import delete_abandoned_objects
 from exactstream.index.shuffled.writer import CopyTask, GroupInput
 from exactstream.index.sidecars import delete_incomplete_results, delete_unused_sidecars
+from exactstream.index.spool import can_share_spool, measure_available_bytes
 from exactstream.index.stored_samples import copy_samples
 from exactstream.index.takedown import erase_copied_rows
+from exactstream.index.task_runner import ReportProgress, TaskRunner
 from exactstream.index.tombstone_list import is_file_erased, read_tombstones
 from exactstream.storage import Store, open_store
 from exactstream.storage.urls import copy_credentials
 
 logger = logging.getLogger(__name__)
-
-_MIN_TASK_COUNT_FOR_PROCESSES = 4  # Fewer tasks finish sooner than a process starts.
-
-ReportProgress = Callable[[int, int], object]
 
 
 @dataclass
@@ -74,6 +78,21 @@ class RankBuilder:
     timeout_seconds: float
     process_count: int | None
     report_progress: ReportProgress | None
+    max_temporary_bytes: int | None = None
+
+    def __post_init__(self) -> None:
+        stores = self.data_store, self.index_store
+        self._runner = TaskRunner(*stores, self.process_count, self.report_progress)
+        if (byte_count := self.max_temporary_bytes) is None:
+            byte_count = measure_available_bytes() if self.plan.group_lengths else 0
+        self._groups = GroupBuilder(
+            self.plan,
+            distributed.assign_groups(self.plan, self.world_size)[self.rank],
+            byte_count if can_share_spool() else 0,
+            self._runner,
+            self.index_store,
+            self.finished_names,
+        )
 
     def run_build(self) -> None:
         """Return once rank 0 has published the index."""
@@ -94,11 +113,14 @@ class RankBuilder:
         restore_tables(store)
         store.delete_objects(distributed.list_scan_results(store))
         self._delete_unused_sidecars()
+        with suppress(DataError):  # A damaged build may read any of them.
+            delete_abandoned_objects(store, self.inputs.storage_options)
 
     def _run_unless_published(self) -> None:
         try:
             if self.world_size == 1 or not self._is_published():
-                self._run_phases()
+                with self._runner, closing(self._groups):
+                    self._run_phases()
         except (CoordinationError, DataError):
             # A concurrent build deletes this one's intermediate objects when it has published.
             if not self._is_published() or self.plan.key == self.plan.replaced_key:
@@ -135,7 +157,10 @@ class RankBuilder:
                 erased_content=erased,
                 retired_names=read_retired_names(store),
             )
-        self._run_own_tasks(plan.tasks)
+        if plan.group_lengths:
+            self._groups.scan_groups(self.inputs)
+        else:
+            self._run_own_tasks(plan.tasks)
         if self.rank == 0:
             self._wait_for_tasks(plan.tasks)
             self._copy_and_publish(previous_files)
@@ -143,9 +168,18 @@ class RankBuilder:
             self._run_own_tasks(key_tasks := self._receive_work("keys", list[KeyTask], plan.tasks))
             searches = self._receive_work("searches", list[SearchTask], key_tasks)
             self._run_own_tasks(searches)
-            copy_tasks = _list_copy_tasks(self._receive_work("groups", list[GroupInput], searches))
-            self._run_own_tasks(copy_tasks)
+            copy_tasks = self._copy_groups(self._receive_work("groups", list[GroupInput], searches))
             self._wait_until(self._is_published, copy_tasks)
+
+    def _copy_groups(self, groups: Sequence[GroupInput]) -> list[CopyTask]:
+        """Run this rank's copy tasks, and return those of all ranks."""
+        tasks = [task for group in groups for task in group.list_tasks()]
+        if self.plan.group_lengths:
+            self._groups.copy_groups(groups, self.inputs)
+        else:
+            self._run_own_tasks(tasks)
+        self._runner.close()
+        return tasks
 
     def _read_erased_content(self, previous: PreviousFiles) -> ErasedContent:
         with ExitStack() as resources:
@@ -176,9 +210,11 @@ class RankBuilder:
         layout = None
         with distributed.share_data_errors(plan, store, self.world_size):
             files, summaries = collect_files(plan, previous_files, store)
+            if has_copy := plan.is_copy_certain or needs_copy(plan.options, summaries):
+                files = set_copy_checksums(plan, files, summaries)
             table = self._create_file_table(previous_files, files, summaries)
             check = BuildCheck(plan, previous_files, table, summaries, store, options)
-            check.check_takedowns(has_copy := self._needs_copy(summaries))
+            check.check_takedowns(has_copy)
 
         def check_takedowns() -> None:
             with distributed.share_data_errors(plan, store, self.world_size):
@@ -194,8 +230,7 @@ class RankBuilder:
                 layout, groups = plan_copy(plan, table.files, summaries, read_retired_names(store))
                 write_group_manifests([GroupManifest(g.group, g.files) for g in groups], store)
                 self._send_work("groups", groups)
-                self._run_own_tasks(tasks := _list_copy_tasks(groups))
-                self._wait_for_tasks(tasks)
+                self._wait_for_tasks(self._copy_groups(groups))
             else:
                 self._upload_withheld_sidecars(table, summaries)
             publish_index(plan, table, summaries, layout, store, check_build)
@@ -268,16 +303,6 @@ class RankBuilder:
         self._run_own_tasks(tasks)
         self._wait_for_tasks(tasks)
 
-    def _needs_copy(self, summaries: Sequence[ScannedFile]) -> bool:
-        """A copy saves requests on an object store. Elsewhere it replaces the seekable copies."""
-        options = self.plan.options
-        if options.always_copy or options.prefer_in_place:
-            return options.always_copy
-        if self.plan.kept_files or (self.data_store.is_remote and self.index_store.is_remote):
-            return True
-        sidecar_sizes = {summary.sidecar_name: summary.sidecar_byte_count for summary in summaries}
-        return 2 * sum(sidecar_sizes.values()) > sum(s.stored_byte_count for s in summaries)
-
     def _get_work_name(self, phase: str) -> str:
         task_names = [task.name for task in self.plan.tasks]
         return f"{SCAN_DIRECTORY}/{compute_key(self.plan.key, task_names, phase)}"
@@ -318,40 +343,12 @@ class RankBuilder:
             )
 
     def _list_pending_tasks(self, tasks: Sequence[Task]) -> list[Task]:
-        own_tasks = distributed.assign_tasks(tasks, self.world_size)[self.rank]
+        own_tasks = distributed.assign_tasks(self.plan, tasks, self.world_size)[self.rank]
         return [task for task in own_tasks if task.name not in self.finished_names]
 
     def _run_own_tasks(self, all_tasks: Sequence[Task]) -> None:
-        if not all_tasks:
-            return
-        tasks = distributed.assign_tasks(all_tasks, self.world_size)[self.rank]
-        pending_tasks = self._list_pending_tasks(all_tasks)
-        total_byte_count = sum(task.byte_count for task in tasks)
-        scanned_byte_count = 0
-
-        def report_bytes(byte_count: int) -> None:
-            nonlocal scanned_byte_count
-            scanned_byte_count += byte_count
-            if self.report_progress:
-                self.report_progress(scanned_byte_count, total_byte_count)
-
-        report_bytes(total_byte_count - sum(task.byte_count for task in pending_tasks))
-        is_small = len(pending_tasks) < _MIN_TASK_COUNT_FOR_PROCESSES
-        process_count = self.process_count or (1 if is_small else _count_available_cores())
-        if (process_count := min(process_count, len(pending_tasks))) > 1:
-            run_tasks_in_processes(pending_tasks, self.inputs, process_count, report_bytes)
-            return
-        for task in pending_tasks:
-            run_task(
-                task, TaskContext(self.inputs, self.data_store, self.index_store, report_bytes)
-            )
-
-
-def _count_available_cores() -> int:
-    if hasattr(os, "sched_getaffinity"):
-        return len(os.sched_getaffinity(0))
-    return os.cpu_count() or 1
-
-
-def _list_copy_tasks(groups: Sequence[GroupInput]) -> list[CopyTask]:
-    return [CopyTask(source, n) for source in groups for n in range(source.group.object_count)]
+        if all_tasks:
+            tasks = distributed.assign_tasks(self.plan, all_tasks, self.world_size)[self.rank]
+            pending_tasks = self._list_pending_tasks(all_tasks)
+            self._runner.start_phase(count_bytes([tasks]), count_bytes([pending_tasks]))
+            self._runner.run_tasks(run_task, pending_tasks, self.inputs)

@@ -7,27 +7,57 @@ import re
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from itertools import accumulate, chain, pairwise
+from typing import cast
 
 from exactstream.errors import ConfigurationError, CoordinationError, DataError, format_message
 from exactstream.index.build_plan import BuildPlan
 from exactstream.index.index_log import read_index_log
 from exactstream.index.layout import decode_object, encode_object
 from exactstream.index.reader import read_root
-from exactstream.index.scan import SCAN_DIRECTORY, Task
+from exactstream.index.scan import SCAN_DIRECTORY, ScanTask, Task
 from exactstream.index.shuffled.objects import list_finished_block_tables
+from exactstream.index.shuffled.writer import CopyTask
 from exactstream.storage import Store
 
 _FIRST_POLL_SECONDS = 0.05
 _MAX_POLL_SECONDS = 10.0
 
 
-def assign_tasks(tasks: Sequence[Task], world_size: int) -> list[list[Task]]:
-    """Return each rank's tasks, with similar byte counts."""
+def _balance_loads(byte_counts: Sequence[int], world_size: int) -> list[int]:
+    """Return a rank for each of `byte_counts`, such that all have similar sums."""
+    ranks, loads = [0] * len(byte_counts), [(0, 0, rank) for rank in range(world_size)]
+    for index in sorted(range(len(byte_counts)), key=lambda index: -byte_counts[index]):
+        byte_count, count, ranks[index] = loads[0]
+        heapq.heapreplace(loads, (byte_count + byte_counts[index], count + 1, ranks[index]))
+    return ranks
+
+
+def assign_groups(plan: BuildPlan, world_size: int) -> list[list[Sequence[ScanTask]]]:
+    """Return the tasks of each rank's groups."""
+    bounds = pairwise(accumulate(plan.group_lengths, initial=0))
+    groups = [cast(Sequence[ScanTask], plan.tasks[start:stop]) for start, stop in bounds]
+    byte_counts = [sum(task.byte_count for task in group) for group in groups]
+    assignments: list[list[Sequence[ScanTask]]] = [[] for _ in range(world_size)]
+    for group, rank in zip(groups, _balance_loads(byte_counts, world_size), strict=True):
+        assignments[rank].append(group)
+    return assignments
+
+
+def assign_tasks(plan: BuildPlan, tasks: Sequence[Task], world_size: int) -> list[list[Task]]:
+    """Return each rank's share of the tasks of one phase."""
+    if plan.group_lengths and tasks and isinstance(tasks[0], ScanTask | CopyTask):
+        owners = {
+            file.path: rank
+            for rank, groups in enumerate(assign_groups(plan, world_size))
+            for task in chain(*groups)
+            for file in task.files
+        }
+        ranks = [owners[task.files[0].path] for task in tasks]
+    else:
+        ranks = _balance_loads([task.byte_count for task in tasks], world_size)
     assignments: list[list[Task]] = [[] for _ in range(world_size)]
-    loads = [(0, rank) for rank in range(world_size)]
-    for task in sorted(tasks, key=lambda task: -task.byte_count):
-        byte_count, rank = loads[0]
-        heapq.heapreplace(loads, (byte_count + task.byte_count, rank))
+    for task, rank in zip(tasks, ranks, strict=True):
         assignments[rank].append(task)
     return assignments
 
@@ -108,18 +138,19 @@ def wait_for_ranks(
         if time.monotonic() > deadline:
             previous_names, finished_names = finished_names, list_finished_tasks(store)
             if finished_names == previous_names:
-                raise _create_timeout_error(tasks, finished_names, world_size, timeout_seconds)
+                assignments = assign_tasks(plan, tasks, world_size)
+                raise _create_timeout_error(assignments, finished_names, timeout_seconds)
             deadline = time.monotonic() + timeout_seconds
         time.sleep(poll_seconds)
         poll_seconds = min(poll_seconds * 1.1, _MAX_POLL_SECONDS)
 
 
 def _create_timeout_error(
-    tasks: Sequence[Task], finished_names: set[str], world_size: int, timeout_seconds: float
+    assignments: list[list[Task]], finished_names: set[str], timeout_seconds: float
 ) -> CoordinationError:
     missing_ranks = [
         rank
-        for rank, assigned_tasks in enumerate(assign_tasks(tasks, world_size))
+        for rank, assigned_tasks in enumerate(assignments)
         if any(task.name not in finished_names for task in assigned_tasks)
     ]
     return CoordinationError(

@@ -5,7 +5,7 @@ before it. It depends on neither the file's path and compression, nor its blocks
 """
 
 import re
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import cache, partial
 from itertools import repeat
 from typing import Any, NamedTuple
@@ -15,11 +15,13 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from exactstream.formats.base import Block, BlockDecoder, FileRecord, Payload, ReadOptions
-from exactstream.formats.json_rows import WHITESPACE, JsonLinesDecoder, decode_lines
-from exactstream.formats.registry import load_format, remove_extension
+from exactstream.formats.json_rows import WHITESPACE, JsonLinesDecoder, decode_lines, encode_lines
+from exactstream.formats.registry import Decoders, load_format, remove_extension
+from exactstream.formats.row_table import DecodedRows
 from exactstream.formats.sized_rows import SampleDecoder
 from exactstream.formats.token_blocks import TokenLayout
 from exactstream.index.row_keys import CONTENT_KEY, KeyWriter
+from exactstream.index.spool import SpoolWriter
 from exactstream.index.value_digests import BAD_ROW, ROW_ERRORS, compute_value_digests
 from exactstream.storage import Store
 
@@ -54,8 +56,16 @@ class RowHasher:
         previous_row_counts: Mapping[int, int],
         key_store: Store | None = None,
         erased: ErasedContent | None = None,
+        *,
+        spool: SpoolWriter | None = None,
+        columns: Sequence[str] | None = None,
     ) -> None:
-        """`previous_row_counts` maps the digest of each earlier file to its row count."""
+        """`previous_row_counts` maps the digest of each earlier file to its row count.
+
+        `spool` receives the `columns` of each row as a shuffled copy stores them.
+        """
+        self._spool, self._columns = spool, columns
+        self._copy_decoders = Decoders(ReadOptions(columns))
         self._previous_row_counts, self._key_store = previous_row_counts, key_store
         self._erased = erased or ErasedContent()
         self._has_erased_value = False
@@ -70,6 +80,8 @@ class RowHasher:
         self._key_writer = KeyWriter(self._key_store) if self._key_store else None
         self._sample: list[int] = []
         self._next_sampled_index = 0
+        if self._spool:
+            self._spool.discard_rows()
         self._clear_batch()
 
     def _clear_batch(self) -> None:
@@ -109,7 +121,13 @@ class RowHasher:
         decoder = _create_decoder(block.file.format_name)
         if isinstance(decoder, JsonLinesDecoder):
             self.add_lines(decoder.extract_lines(block, payload))
-        elif isinstance(decoder, SampleDecoder):
+            return
+        if self._spool:
+            encoder = self._copy_decoders[block.file.format_name]
+            parts = dict(zip(block.extents, payload, strict=True))
+            selected_parts = [parts[extent] for extent in encoder.select_extents(block)]
+            self._spool.add_rows(encoder.encode_rows(block, selected_parts))
+        if isinstance(decoder, SampleDecoder):
             codec = decoder.get_codec(_describe_hashed_samples(block.file))
             rows = decoder.split_block(block, payload)
             if isinstance(codec, TokenLayout):
@@ -127,11 +145,20 @@ class RowHasher:
                 self._unknown_indices += (i for i, v in enumerate(values, start) if v is None)
             self._add_values(contents, lambda indices: [values[index] for index in indices])
 
-    def add_lines(self, lines: Iterable[bytes]) -> None:
+    def add_lines(self, lines: Sequence[bytes]) -> None:
         """Hash the next rows of JSON Lines."""
         contents = list(map(bytes.rstrip, lines, repeat(WHITESPACE)))
         self._add_contents(contents)
-        self._add_values(contents, lambda indices: _decode_lines([contents[i] for i in indices]))
+        decoded = decode_lines(contents) if self._spool else None
+        if self._spool and decoded:
+            self._spool.add_rows(encode_lines(lines, decoded, self._columns))
+
+        def decode_rows(indices: Sequence[int]) -> list[Any]:
+            if decoded and len(indices) == len(contents):
+                return _mark_bad_rows(decoded)
+            return _mark_bad_rows(decode_lines([contents[index] for index in indices]))
+
+        self._add_values(contents, decode_rows)
 
     def _add_rows(self, contents: Sequence[bytes], decode_row: Callable[[bytes], Any]) -> None:
         self._add_contents(contents)
@@ -191,8 +218,8 @@ def _try_decoding(decode_row: Callable[[bytes], Any], content: bytes) -> Any:
         return BAD_ROW
 
 
-def _decode_lines(lines: list[bytes]) -> list[Any]:
-    rows, errors = decode_lines(lines)
+def _mark_bad_rows(decoded: DecodedRows) -> list[Any]:
+    rows, errors = decoded
     for index in errors:
         rows[index] = BAD_ROW
     return rows

@@ -147,6 +147,7 @@ class ScannedFile(msgspec.Struct, array_like=True, gc=False):
     sample_digest: int = 0
     sample_key: int = 0
     is_sidecar_withheld: bool = False  # See `index/erased_content.py`.
+    is_spooled: bool = False  # If so, it has no blocks. See `index/spooled_scan.py`.
 
     @classmethod
     def from_indexed_file(cls, file: IndexedFile, format_name: str, context: bytes) -> ScannedFile:
@@ -300,6 +301,10 @@ class _Sidecar:
         store.upload_file(name, self._file.name)
 
 
+class _DroppedLinesError(Exception):
+    """The rows before some damage must be hashed again, but the scan has not kept them."""
+
+
 def scan_file(
     file: DataFile,
     options: ScanOptions,
@@ -308,8 +313,13 @@ def scan_file(
     index_store: Store | None = None,
     report_bytes: ReportBytes = lambda _: None,
     select_sidecar_name: Callable[[str], str] = str,
+    *,
+    keeps_lines: bool = True,
 ) -> ScannedFile:
-    """Cut `file` into blocks and hash its rows. Without `index_store`, nothing is stored."""
+    """Cut `file` into blocks and hash its rows. Without `index_store`, nothing is stored.
+
+    Without `keeps_lines`, JSON Lines are not compressed, so their blocks and checksum are unusable.
+    """
     if file.size == 0 and not file.companion:
         return ScannedFile(damage=describe_failed_download(file.path, 0, b""))
     with ExitStack() as resources:
@@ -327,7 +337,7 @@ def scan_file(
             path=file.path,
             shard_listing=file.shard_listing,
             token_files=options.token_files,
-            sidecar_level=_choose_sidecar_level(options),
+            sidecar_level=_choose_sidecar_level(options) * keeps_lines,
             hash_lines=hasher.add_lines,
             read_other_head=reader.read_head,
         )
@@ -342,6 +352,9 @@ def scan_file(
 
         try:
             result = _collect_blocks(scan, hasher, read_extent)
+        except _DroppedLinesError:
+            hasher.reset_digests()
+            result = scan_file(file, options, hasher, data_store)
         except ObjectChangedError:
             raise
         except DataError as error:
@@ -391,6 +404,8 @@ def _collect_blocks(
         except DamagedFileError as error:
             result.damage = str(error)
         if hasher.row_count > result.row_count:  # `hash_lines` got rows that were then dropped.
+            if not scan.sidecar_level:
+                raise _DroppedLinesError
             hasher.reset_digests()
             for record in prehashed_records:
                 hash_block(record)

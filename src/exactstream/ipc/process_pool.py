@@ -43,36 +43,60 @@ def map_in_processes(
         describe_crash: Returns the error message for a process that exits during that task.
         report_progress: Runs in the calling thread.
     """
-    unstarted_tasks = deque(enumerate(tasks))
-    running_calls: dict[Link, tuple[int, Future[Result]]] = {}
-    results: dict[int, Result] = {}
+    with ProcessPool() as pool:
+        return pool.map_tasks(run_task, tasks, process_count, describe_crash, report_progress)
 
-    def start_next_task(link: Link) -> None:
-        if unstarted_tasks:
-            index, task = unstarted_tasks.popleft()
-            running_calls[link] = (index, link.start_call("run_task", task))
-        else:
-            selector.unregister(link.socket)
 
-    reserve_descriptors(2 * process_count)  # A link and an exit pipe for each.
-    with selectors.DefaultSelector() as selector, ExitStack() as processes:
-        for _ in range(process_count):
-            process = ChildProcess(f"{__name__}:serve_tasks", _ENVIRONMENT)
-            link = processes.enter_context(closing(process)).link
-            link.send_message("set_function", run_task)
-            selector.register(link.socket, selectors.EVENT_READ, link)
-            start_next_task(link)
-        while len(results) < len(tasks):
-            for key, _ in selector.select():
-                index, call = running_calls[link := key.data]
-                try:
-                    link.handle_message(SimpleNamespace(report_progress=report_progress))
-                except LinkClosedError:
-                    raise ExactStreamError(describe_crash(tasks[index])) from None
-                if call.done():
-                    results[index] = call.result()
-                    start_next_task(link)
-    return [results[index] for index in range(len(tasks))]
+class ProcessPool(ExitStack):
+    """Keeps its processes for later calls, until it is closed or a call fails."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._links: list[Link] = []
+
+    def map_tasks(
+        self,
+        run_task: Callable[[Task, ReportProgress], Result],
+        tasks: Sequence[Task],
+        process_count: int,
+        describe_crash: Callable[[Task], str],
+        report_progress: ReportProgress,
+    ) -> list[Result]:
+        """See `map_in_processes`."""
+        unstarted_tasks = deque(enumerate(tasks))
+        running_calls: dict[Link, tuple[int, Future[Result]]] = {}
+        results: dict[int, Result] = {}
+
+        def start_next_task(link: Link) -> None:
+            if unstarted_tasks:
+                index, task = unstarted_tasks.popleft()
+                running_calls[link] = (index, link.start_call("run_task", task))
+            else:
+                selector.unregister(link.socket)
+
+        reserve_descriptors(2 * process_count)  # A link and an exit pipe for each.
+        with selectors.DefaultSelector() as selector, ExitStack() as failure:
+            failure.callback(self.close)
+            for number in range(process_count):
+                if number == len(self._links):
+                    process = ChildProcess(f"{__name__}:serve_tasks", _ENVIRONMENT)
+                    self._links.append(self.enter_context(closing(process)).link)
+                    self.callback(self._links.pop)
+                (link := self._links[number]).send_message("set_function", run_task)
+                selector.register(link.socket, selectors.EVENT_READ, link)
+                start_next_task(link)
+            while len(results) < len(tasks):
+                for key, _ in selector.select():
+                    index, call = running_calls[link := key.data]
+                    try:
+                        link.handle_message(SimpleNamespace(report_progress=report_progress))
+                    except LinkClosedError:
+                        raise ExactStreamError(describe_crash(tasks[index])) from None
+                    if call.done():
+                        results[index] = call.result()
+                        start_next_task(link)
+            failure.pop_all()
+        return [results[index] for index in range(len(tasks))]
 
 
 def serve_tasks(link: Link) -> None:

@@ -13,8 +13,12 @@ class _RawTemporaryFile(io.FileIO):
         try:
             return super().write(data)
         except OSError as error:
-            reason = f"{error.strerror} (TMPDIR selects the directory of temporary files)"
-            raise StorageError(error.errno, reason, tempfile.gettempdir()) from None
+            raise create_write_error(error) from None
+
+
+def create_write_error(error: OSError) -> StorageError:
+    reason = f"{error.strerror} (TMPDIR selects the directory of temporary files)"
+    return StorageError(error.errno, reason, tempfile.gettempdir())
 
 
 def open_temporary_file() -> IO[bytes]:

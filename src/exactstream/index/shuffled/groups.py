@@ -1,6 +1,7 @@
 """Assigns files to groups, sizes each group's parts, and keeps a previous copy's intact groups."""
 
 from collections.abc import Collection, Sequence
+from itertools import chain
 from typing import NamedTuple
 
 import zstandard
@@ -12,7 +13,7 @@ from exactstream.index.layout import CopyGroup, CopyLayout, pack_integers, unpac
 from exactstream.index.listing import DataFile
 from exactstream.index.previous_build import PreviousBuild
 from exactstream.index.retired_names import RetiredNames
-from exactstream.index.scan import ScannedFile, compute_key
+from exactstream.index.scan import ScannedFile, compute_key, plan_tasks
 from exactstream.index.shuffled.objects import list_block_table_names
 from exactstream.index.shuffled.partitions import ROW_OVERHEAD_BYTES
 from exactstream.index.shuffled.writer import MAX_BATCH_BYTES, GroupInput
@@ -23,6 +24,7 @@ GROUP_FILE_COUNT = 128  # See journal/validation-loss.md.
 # Small files form larger groups, so that a bucket is a small share of a subset's range.
 MAX_GROUP_FILE_COUNT = 1024
 _PREFERRED_GROUP_BYTES = 512 << 20
+_GROUP_COUNT_BITS = 4  # The significant ones, so that a few files rarely change the count.
 _MIN_KEPT_GROUP_FILE_COUNT = 16  # A smaller group is merged with the new files of the next build.
 # These divide 1,000, so that a subset with round bounds consists of whole buckets.
 _BUCKET_COUNTS = (1, 2, 5, 10, 20, 50, 100, 200, 500, 1000)
@@ -90,12 +92,33 @@ def _divide_paths(
 
 
 def _group_paths(plan: BuildPlan) -> list[list[str]]:
+    """A new group is a range of the paths' hashes.
+
+    When a build fails for a few damaged files, the other groups thus stay the same without those.
+    """
     groups, paths = _divide_paths(plan.previous_build, [file.path for file in plan.files])
-    paths.sort(key=lambda path: (xxh3_64_intdigest(path.encode()), path))
     length = _PREFERRED_GROUP_BYTES * len(plan.files) // max(1, sum(f.size for f in plan.files))
     length = max(GROUP_FILE_COUNT, min(length, MAX_GROUP_FILE_COUNT))
-    count = max(bool(paths), round(len(paths) / length))
-    return groups + [sorted(paths[start::count]) for start in range(count)]
+    count = max(1, round(len(paths) / length))
+    count -= count % (1 << max(0, count.bit_length() - _GROUP_COUNT_BITS))
+    new_groups: list[list[str]] = [[] for _ in range(count)]
+    for path in sorted(paths):
+        new_groups[xxh3_64_intdigest(path.encode()) * count >> 64].append(path)
+    return groups + list(filter(None, new_groups))
+
+
+def divide_scan_by_groups(plan: BuildPlan, options: ScanOptions, world_size: int) -> BuildPlan:
+    """Return `plan` with `group_lengths` and their `tasks`, unless a rank would get no group."""
+    groups = [paths for paths in _group_paths(plan) if paths[0] not in plan.kept_files]
+    if len(groups) < world_size:
+        return plan
+    # Links to one file can lie in the groups of different ranks.
+    files = {file.path: file._replace(source_path=file.path) for file in plan.files}
+    key = compute_key("groups", plan.previous_build and plan.previous_build.compute_history_key())
+    parts = [plan_tasks([files[path] for path in sorted(paths)], options, key) for paths in groups]
+    return plan._replace(
+        files=list(files.values()), tasks=list(chain(*parts)), group_lengths=list(map(len, parts))
+    )
 
 
 def plan_copy(
@@ -121,16 +144,14 @@ def plan_copy(
         if paths[0] in plan.kept_files:
             groups.append(previous_groups[paths[0]])
             continue
-        decoded_bytes = sum(summaries[index].decoded_byte_count for index in indices)
+        scanned = [summaries[index] for index in indices]
         scan_results = [results[plan.files[index].source_path] for index in indices]
         members = [files[index] for index in indices]
         withheld_files = {
             n: withheld[n] for i in indices if (n := summaries[i].sidecar_name) in withheld
         }
         inputs.append(
-            _plan_group(
-                members, scan_results, decoded_bytes, plan.options, withheld_files, retired_names
-            )
+            plan_group(members, scanned, scan_results, plan.options, withheld_files, retired_names)
         )
         groups.append(inputs[-1].group)
     layout = _create_layout(files, summaries, groups, file_groups)
@@ -138,15 +159,16 @@ def plan_copy(
     return CopyPlan(layout, inputs)
 
 
-def _plan_group(
+def plan_group(
     files: list[IndexedFile],
+    summaries: Sequence[ScannedFile],
     scan_results: list[tuple[str, int]],
-    decoded_bytes: int,
     options: ScanOptions,
     withheld_files: dict[str, DataFile],
     retired_names: RetiredNames,
 ) -> GroupInput:
     row_count = sum(file.row_count for file in files)
+    decoded_bytes = sum(summary.decoded_byte_count for summary in summaries)
     byte_count = decoded_bytes + ROW_OVERHEAD_BYTES * row_count
     block_bytes = _PREFERRED_BLOCK_ROW_COUNT * decoded_bytes // max(1, row_count)
     block_bytes = max(options.block_bytes, min(block_bytes, options.max_copy_block_bytes))
@@ -160,7 +182,10 @@ def _plan_group(
     contents = [(f.path, f.row_count, f.checksum, f.file_id, f.subset_parts) for f in files]
     key = retired_names.select_name(compute_key(options, contents))
     group = CopyGroup(key, bucket_count, min(min_count, _MAX_OBJECT_COUNT))
-    return GroupInput(group, files, scan_results, byte_count, block_bytes, options, withheld_files)
+    is_staged = not any(summary.is_spooled for summary in summaries)
+    return GroupInput(
+        group, files, scan_results, byte_count, block_bytes, options, withheld_files, is_staged
+    )
 
 
 def _create_layout(

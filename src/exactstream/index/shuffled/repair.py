@@ -73,6 +73,15 @@ def delete_unpublished_groups(
     _delete_groups(store, options, keys)
 
 
+def delete_abandoned_objects(store: Store, options: StorageOptions | None) -> None:
+    """Delete the objects that no build reads. A takedown still needs their groups' manifests."""
+    names = [name for name, _ in store.list_objects(layout.COPY_DIRECTORY)]
+    names = [n for n in names if layout.INDEX_OBJECT_PATH.match(n) and not n.endswith("/files")]
+    keys = set(_retire_unpublished_groups(store, options, {name.split("/")[1] for name in names}))
+    if names := [name for name in names if name.split("/")[1] in keys]:
+        store.delete_objects(sorted(names, key=lambda name: name.endswith(BLOCK_TABLE_SUFFIX)))
+
+
 def _iterate_published_groups(
     builds: Sequence[Index], keys: Collection[str]
 ) -> Iterator[tuple[Index, CopyReader, int]]:

@@ -1,4 +1,4 @@
-"""Writes one object of a shuffled copy, from the blocks that the scan found or staged."""
+"""Writes one object of a shuffled copy, from the spool or from the blocks of the scan."""
 
 import os
 from collections import deque
@@ -31,6 +31,7 @@ from exactstream.index.shuffled.blocks import (
 from exactstream.index.shuffled.objects import BLOCK_TABLE_SUFFIX
 from exactstream.index.shuffled.partitions import RowPartitions
 from exactstream.index.shuffled.tombstones import GroupObjects
+from exactstream.index.spool import SpooledFile, SpoolReader
 from exactstream.order.ragged import expand_ranges
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import compute_offsets, group_indices
@@ -52,6 +53,7 @@ class GroupInput(NamedTuple):
         byte_count: The expected memory of all rows.
         block_bytes: The decoded size at which a block ends.
         withheld_files: By sidecar name, the files that each task scans again, with `options`.
+        is_staged: Whether the scan results have the blocks of all files. If not, they are spooled.
     """
 
     group: CopyGroup
@@ -61,6 +63,10 @@ class GroupInput(NamedTuple):
     block_bytes: int
     options: ScanOptions
     withheld_files: dict[str, DataFile]
+    is_staged: bool
+
+    def list_tasks(self) -> list["CopyTask"]:
+        return [CopyTask(self, number) for number in range(self.group.object_count)]
 
 
 class CopyTask(NamedTuple):
@@ -68,6 +74,7 @@ class CopyTask(NamedTuple):
 
     source: GroupInput
     object_number: int
+    spooled_files: Sequence[SpooledFile] = ()
 
     @property
     def name(self) -> str:
@@ -93,13 +100,8 @@ class CopyTask(NamedTuple):
             open_temporary_file() as file,
             ExitStack() as stack,
         ):
-            # A batch can need only a few rows of a scanned block. Spilling decodes each block once.
-            partitions = RowPartitions(len(batches), spill_file)
-            reader = _ScannedRowReader(self.source, objects.file_offsets, context, stack)
-            for rows, row_ids in reader.iterate_rows(objects.buckets.select_rows(buckets)):
-                row_buckets = objects.buckets.find_row_buckets(row_ids)
-                partitions.append_rows(rows, bounds.searchsorted(row_buckets, "right") - 1)
-            for index, batch in enumerate(batches):
+            batch_rows = self._iterate_batches(objects, bounds, spill_file, context, stack)
+            for index, (batch, partitions) in enumerate(zip(batches, batch_rows, strict=True)):
                 for data, row_count, size in self._encode_blocks(objects, batch, partitions):
                     values.append((row_count, 0, size, file.tell(), len(data), 0, True))
                     file.write(data)
@@ -112,6 +114,37 @@ class CopyTask(NamedTuple):
             # Erasing after encoding keeps the block lengths a function of the group's key.
             objects.upload_object(context.index_store, number, file, table, is_stored=False)
         return pages.pack_columns(table)
+
+    def _iterate_batches(
+        self,
+        objects: GroupObjects,
+        bounds: IntArray,
+        spill_file: IO[bytes],
+        context: TaskContext,
+        resources: ExitStack,
+    ) -> Iterator[RowPartitions]:
+        """For each range of buckets in `bounds`, yield partitions whose first has its rows."""
+        select_rows, reader = objects.buckets.select_rows, None
+        if self.spooled_files:
+            row_ids = select_rows(range(bounds[0], bounds[-1]))
+            reader = SpoolReader(self.spooled_files, row_ids, resources)
+        # With many chunks, a batch needs few rows of each block. Spilling decodes each block once.
+        edge_bytes = len(objects.buckets.chunks.lengths) * self.source.options.block_bytes
+        step = 1 if reader and edge_bytes <= MAX_BATCH_BYTES // 4 else len(bounds)
+        iterate_rows = (
+            reader or _ScannedRowReader(self.source, objects.file_offsets, context, resources)
+        ).iterate_rows
+        for start in range(0, len(bounds) - 1, step):
+            part = bounds[start : start + step + 1]
+            partitions = RowPartitions(len(part) - 1, spill_file)
+            batch_rows = [select_rows(range(*pair)) for pair in pairwise(part.tolist())]
+            for rows, ids in iterate_rows(select_rows(range(part[0], part[-1]))):
+                if len(batch_rows) == 1:
+                    numbers = batch_rows[0].contains_rows(ids).astype(np.int64) - 1
+                else:
+                    numbers = part.searchsorted(objects.buckets.find_row_buckets(ids), "right") - 1
+                partitions.append_rows(rows, numbers)
+            yield from [partitions] * len(batch_rows)
 
     def _encode_blocks(
         self, objects: GroupObjects, buckets: range, partitions: RowPartitions
