@@ -5,9 +5,8 @@
   resume logs no such metric, Lightning raises, where an uninterrupted run uses the previous value.
 - **Cause:** Lightning saves before this scheduler's step, and omits that step in an epoch that it has resumed, because checkpoints
   hold no metrics. The Hugging Face Trainer saves at an epoch's last step before that epoch's evaluation, and resumes in the next epoch.
-- **Fix:** Open. The attempts below came too late to be tested for release 0.2.
-- **Test:** `test_resume_keeps_the_steps_of_a_plateau_scheduler` and `test_resume_at_the_end_of_an_epoch_keeps_its_evaluation`, both
-  expected to fail.
+- **Fix:** [Save after the scheduler's step](#saving-after-the-step). The attempts before it replayed that step at the resume.
+- **Test:** `test_resume_keeps_the_steps_of_a_plateau_scheduler` and `test_resume_at_the_end_of_an_epoch_keeps_its_evaluation`.
 
 ## Attempts
 
@@ -31,4 +30,20 @@ It still ignored `eval_delay`, `ignore_keys_for_eval` and a callback that stops 
 ## Weight averages per epoch
 
 After a resume from a step's save at an epoch's last batch, Lightning also omits `on_train_epoch_end`. A `WeightAveraging` that updates
-there lacks that epoch: a weight ended at 1.5 instead of 1.25 (`test_resume_keeps_the_update_of_an_average_per_epoch`). No fix was tried.
+there lacks that epoch: a weight ended at 1.5 instead of 1.25 (`test_resume_keeps_the_update_of_an_average_per_epoch`). The resume now
+calls that one hook, since the update needs only the weights. It calls no other: a module's hook may expect outputs of the epoch's batches.
+
+## Saving after the step
+
+A replay needs a metric that may not exist at the save. So the save moves instead, only in jobs with such a scheduler. In Lightning, the three
+hooks in which `ModelCheckpoint` saves are queued, and run in order once the batch's validation, epoch end and scheduler steps are done.
+Deferring only the write would let the callback delete the previous file first. The checkpoint also stores the monitored values, for an epoch that
+logs none, and the resumed epoch ends with its scheduler step. `LoaderTrainer` moves a save at an epoch's last step behind that epoch's evaluation.
+
+Six Lightning jobs, with metrics of the validation, the step and the epoch, resume from each of their checkpoints with the scheduler state
+and the weights of a run without checkpoints. The cost is that a crash in that validation loses the deferred save.
+
+Two cases remain (`test_plateau_scheduler_resumes_inside_its_metric`):
+
+- An epoch's training mean after a resume inside the epoch. Each rank has its own partial sums, and a save at an exception cannot gather them.
+- A save that a hook or an exception makes before the scheduler's step. Its caller expects the file at once, so it cannot be deferred.

@@ -335,7 +335,6 @@ def test_epoch_strategies_follow_the_loader(create_trainer, small_corpus, tmp_pa
         assert int(trainer.state.epoch) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
 def test_resume_at_the_end_of_an_epoch_keeps_its_evaluation(create_trainer, tmp_path):
     class EvaluatingTrainer(LoaderTrainer):
         def evaluate(self, *_, **__):

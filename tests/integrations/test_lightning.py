@@ -936,11 +936,9 @@ def test_hook_reads_the_build_of_the_named_model(create_trainer, tmp_path):
     assert model.counts.tolist() == [int(key not in (row_id, 48, 49)) for key in range(50)]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the write is not awaited")
 def test_asynchronous_deepspeed_save_after_fit_is_recorded(small_corpus, tmp_path):
     if not find_spec("deepspeed"):
         pytest.skip("needs deepspeed")
     script = Path(__file__).with_name("lightning_final_save_worker.py")
     run_workers(1, script, small_corpus.index_location, tmp_path)
-    if not any((tmp_path / "data" / SAVED_MODEL_DIRECTORY).glob("*")):
-        pytest.fail("the checkpoint location has no record of final.ckpt")
+    assert any((tmp_path / "data" / SAVED_MODEL_DIRECTORY).glob("*"))

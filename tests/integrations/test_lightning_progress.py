@@ -1,5 +1,6 @@
 """A resumed Lightning run has the counters, learning rates and weights of an uninterrupted one."""
 
+import shutil
 from functools import partial
 
 import pytest
@@ -16,7 +17,6 @@ from lightning.pytorch.callbacks import (
     StochasticWeightAveraging,
     WeightAveraging,
 )
-from lightning.pytorch.utilities.exceptions import MisconfigurationException
 
 from exactstream.integrations.lightning import LoaderDataModule
 from tests.integrations import test_lightning
@@ -165,48 +165,95 @@ def test_resume_of_a_finished_job_has_the_averaged_weights(
         check_resumed_model(model, expected)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=(AssertionError, MisconfigurationException), reason="known issue"
-)
+class PlateauModule(RecordingModule):
+    """Each step of its scheduler changes the learning rate or the count of bad epochs."""
+
+    def __init__(self, monitor="validation", interval="epoch"):
+        super().__init__()
+        self.settings = {"monitor": monitor, "interval": interval}
+
+    def configure_optimizers(self):
+        optimizer = torch.optim.SGD(self.parameters(), lr=1)
+        scheduler = torch.optim.lr_scheduler.ReduceLROnPlateau(optimizer, factor=0.5, patience=0)
+        return {"optimizer": optimizer, "lr_scheduler": {"scheduler": scheduler, **self.settings}}
+
+    def training_step(self, batch, batch_idx):
+        self.log("step_value", float(batch.step % 3), batch_size=1)
+        self.log("mean", float(batch.step), on_step=False, on_epoch=True, batch_size=1)
+        return super().training_step(batch, batch_idx)
+
+    def validation_step(self, batch):
+        self.log("validation", float(self.global_step), batch_size=1)
+
+
+def check_resumed_scheduler(model, expected):
+    check_resumed_model(model, expected)
+    assert model.lr_schedulers().state_dict() == expected.lr_schedulers().state_dict()
+
+
 @pytest.mark.parametrize(
-    ("trigger", "batch_limit"), [({"every_n_train_steps": 1}, 2), ({}, 2), ({}, 3)], ids=str
-)
-def test_resume_keeps_the_steps_of_a_plateau_scheduler(fit_model, tmp_path, trigger, batch_limit):
-    """With a `batch_limit` of 3, the second epoch has one batch and no validation."""
-
-    class PlateauModule(RecordingModule):
-        def configure_optimizers(self):
-            optimizer = torch.optim.SGD(self.parameters(), lr=1)
-            scheduler = torch.optim.lr_scheduler.ReduceLROnPlateau(optimizer, patience=0)
-            return {"optimizer": optimizer, "lr_scheduler": scheduler, "monitor": "loss"}
-
-        def validation_step(self, batch):
-            self.log("loss", 1.0, batch_size=1)
-
-    callback = ModelCheckpoint(tmp_path / "model", save_top_k=-1, **trigger)
-    expected = fit_model(PlateauModule(), callbacks=[callback], limit_train_batches=batch_limit)
-    path = min((tmp_path / "model").iterdir())
-    check_resumed_model(fit_model(PlateauModule(), path, limit_train_batches=batch_limit), expected)
-
-
-@pytest.mark.parametrize(
-    "step",
+    ("schedule", "trigger", "settings"),
     [
-        3,
-        pytest.param(
-            4, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
-        ),
+        ((), {"every_n_train_steps": 1}, {"limit_train_batches": 2}),
+        ((), {}, {"limit_train_batches": 3}),  # The second epoch has one batch and no validation.
+        ((), {"save_on_train_epoch_end": False}, {"max_epochs": 2}),
+        (("mean",), {}, {"limit_train_batches": 2}),
+        (("step_value", "step"), {"every_n_train_steps": 1}, {"val_check_interval": 3}),
+        (("step_value", "step"), {"every_n_train_steps": 1}, {"accumulate_grad_batches": 3}),
     ],
+    ids=str,
 )
-def test_resume_keeps_the_update_of_an_average_per_epoch(fit_model, tmp_path, step):
+def test_resume_keeps_the_steps_of_a_plateau_scheduler(
+    fit_model, tmp_path, schedule, trigger, settings
+):
+    expected = fit_model(PlateauModule(*schedule), enable_checkpointing=False, **settings)
+    shutil.rmtree(tmp_path / "data")
+    callback = ModelCheckpoint(tmp_path / "model", save_top_k=-1, **trigger)
+    check_resumed_scheduler(
+        fit_model(PlateauModule(*schedule), None, [callback], **settings), expected
+    )
+    paths = sorted((tmp_path / "model").iterdir())
+    assert len(paths) >= 2
+    for path in paths:
+        model = fit_model(PlateauModule(*schedule), path, enable_checkpointing=False, **settings)
+        check_resumed_scheduler(model, expected)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the metric is incomplete at the save"
+)
+@pytest.mark.parametrize(("monitor", "saved_step"), [("mean", 2), ("validation", 4)])
+def test_plateau_scheduler_resumes_inside_its_metric(fit_model, tmp_path, monitor, saved_step):
+    class SavingModule(PlateauModule):
+        def on_train_batch_end(self, *_):
+            if self.global_step == saved_step:
+                self.trainer.save_checkpoint(tmp_path / "manual.ckpt")
+
+    expected = fit_model(SavingModule(monitor), enable_checkpointing=False)
+    model = fit_model(PlateauModule(monitor), tmp_path / "manual.ckpt", enable_checkpointing=False)
+    check_resumed_scheduler(model, expected)
+
+
+@pytest.mark.parametrize(
+    ("trigger", "settings"),
+    [
+        ({"every_n_train_steps": 1}, {}),
+        ({"every_n_train_steps": 2}, {"max_steps": 6}),
+        ({"save_on_train_epoch_end": False}, {}),
+        ({}, {"max_steps": 6}),
+    ],
+    ids=str,
+)
+def test_resume_keeps_the_update_of_an_average_per_epoch(fit_model, tmp_path, trigger, settings):
     class EpochAveraging(WeightAveraging):
         def should_update(self, step_idx=None, epoch_idx=None):
             return epoch_idx is not None
 
-    callback = ModelCheckpoint(tmp_path, "{step}", save_top_k=-1, every_n_train_steps=step)
-    expected = fit_model(RecordingModule(), None, [EpochAveraging(), callback])
-    model = fit_model(RecordingModule(), tmp_path / f"step={step}.ckpt", [EpochAveraging()])
-    check_resumed_model(model, expected)
+    callback = ModelCheckpoint(tmp_path / "model", save_top_k=-1, **trigger)
+    expected = fit_model(ValidatingModule(), None, [EpochAveraging(), callback], **settings)
+    for path in sorted((tmp_path / "model").iterdir()):
+        model = fit_model(ValidatingModule(), path, [EpochAveraging()], **settings)
+        check_resumed_model(model, expected)
 
 
 def test_recorded_model_restores_the_groups_of_a_finetuning_callback(fit_model, tmp_path):

@@ -9,7 +9,8 @@ from pathlib import Path
 from typing import Any, NamedTuple, cast
 
 import torch
-from transformers import GenerationMixin, Trainer
+from torch.optim.lr_scheduler import ReduceLROnPlateau
+from transformers import GenerationMixin, Trainer, optimization
 from transformers.trainer import TRAINER_STATE_NAME
 from transformers.trainer_jit_checkpoint import JITCheckpointCallback
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, IntervalStrategy, SaveStrategy
@@ -136,6 +137,8 @@ class LoaderTrainer(Trainer):
         self._epoch_iterator: Iterator[Any] | None = None
         self._next_epoch_batch: Batch | None = None  # Held while `Trainer` ends an epoch.
         self._global_step_at_fetch = 0
+        self._ended_step = 0  # At the last `_maybe_log_save_evaluate`.
+        self._is_save_deferred = False
         self._initial_loader_state: dict[str, Any] = {}
         self._saved_directory: Path | None = None
         self._model_directory: ModelDirectory | None = None
@@ -160,6 +163,7 @@ class LoaderTrainer(Trainer):
         zero_types = list_zero_types() if self.is_deepspeed_enabled else []
         with self._cleanup, torch.serialization.safe_globals(zero_types):
             self._loader = self.current_batch = self._applied_batch = self._next_epoch_batch = None
+            self._ended_step, self._is_save_deferred = 0, False
             directory = self._select_checkpoint(resume_from_checkpoint)
             self._saved_directory = Path(directory).resolve() if directory else None
             return super().train(directory, *args, **kwargs)
@@ -256,6 +260,33 @@ class LoaderTrainer(Trainer):
         share = float(count.sum()) / (float(step_label_count.max()) or 1) if row_weight else 0
         weight = row_weight if is_normalized is False else share * self.accelerator.num_processes
         return weight, (count * self.get_tp_size() + (count == 0)).to(step_label_count.device)
+
+    def _maybe_log_save_evaluate(self, *args: Any, **kwargs: Any) -> None:
+        """Defer a save at an epoch's last step until that epoch's evaluation, which a resume omits.
+
+        `Trainer` calls this after each step, and again after each epoch.
+        """
+        batch, control = self.current_batch, self.control
+        if self._is_save_deferred:
+            self._is_save_deferred, control.should_save = False, True
+        elif (
+            control.should_save
+            and not control.should_evaluate
+            and batch
+            and batch.is_last_in_epoch
+            and self._ended_step != self.state.global_step
+            and self.args.eval_strategy == IntervalStrategy.EPOCH
+            and self._has_metric_scheduler()
+        ):
+            self._is_save_deferred, control.should_save = True, False
+        self._ended_step = self.state.global_step
+        super()._maybe_log_save_evaluate(*args, **kwargs)
+
+    def _has_metric_scheduler(self) -> bool:
+        """`Trainer` steps these after each evaluation. Older releases have no `GreedyLR`."""
+        return isinstance(
+            self.lr_scheduler, (ReduceLROnPlateau, getattr(optimization, "GreedyLR", ()))
+        )
 
     def _save_checkpoint(self, model: torch.nn.Module, trial: Any) -> None:
         name = f"{PREFIX_CHECKPOINT_DIR}-{self.state.global_step}"

@@ -32,6 +32,7 @@ from exactstream.integrations.lightning_checkpoints import (
     find_checkpoint_file,
     find_named_checkpoint,
 )
+from exactstream.integrations.lightning_plateau import PlateauSchedule, list_monitors
 from exactstream.integrations.lightning_progress import (
     Position,
     align_deepspeed_steps,
@@ -235,6 +236,7 @@ class LoaderDataModule(LightningDataModule):
         self._state: SavedState | None = None
         self._is_state_outdated = False  # Whether `fit` raised after further optimizer steps.
         self._progress: _TrainingProgress | None = None
+        self._plateau: PlateauSchedule | None = None
         self._share_signal: Callable[[], None] | None = None
         self._training_cleanup = ExitStack()
         self._validation_cleanup = ExitStack()
@@ -283,6 +285,8 @@ class LoaderDataModule(LightningDataModule):
                 if self.trainer.interrupted:  # Lightning then skips `on_exception`.
                     self.on_exception(error)
                 raise
+            if self._plateau:
+                self._state["plateau"] = self._plateau.get_state()
         elif self._is_state_outdated:
             raise CheckpointError(_OUTDATED_STATE_MESSAGE)
         elif self._state is None and self.trainer and self.trainer.training:
@@ -337,6 +341,11 @@ class LoaderDataModule(LightningDataModule):
                 position = rewind_batch_progress(self.trainer, self._state)
                 if not self._request.is_setting_up:  # A tuner manages the loop itself.
                     self._request.restart_loop = partial(_resume_fit_loop, self.trainer, position)
+            if list_monitors(self.trainer) and not self._request.is_setting_up:
+                self._plateau = PlateauSchedule(
+                    self.trainer, self._state.get("plateau") if self._state else None
+                )
+                self._training_cleanup.enter_context(self._plateau.intercept_calls())
             self._progress = _TrainingProgress(loader, self.trainer, position)
             for optimizer in self.trainer.optimizers:
                 if hasattr(optimizer, "_optimizer_step_pre_hooks"):  # Some wrappers have no hooks.
@@ -407,7 +416,7 @@ class LoaderDataModule(LightningDataModule):
         self._validation_cleanup.close()
 
     def _close_loaders(self, error: BaseException | None) -> None:
-        self._progress = self._share_signal = None
+        self._progress = self._plateau = self._share_signal = None
         for cleanup in (self._validation_cleanup, self._training_cleanup):
             cleanup.__exit__(type(error) if error else None, error, None)
 
@@ -431,7 +440,16 @@ def _restore_checkpoint(trainer: Trainer, path: Any, weights_only: bool | None) 
 
 
 def _resume_fit_loop(trainer: Trainer, position: Position) -> None:
-    """A finished job omits `on_train_end`, in which callbacks copy their average to the model."""
+    """Update and apply weight averages in place of the hooks that Lightning omits.
+
+    Those are `on_train_epoch_end` after a save at an epoch's or the job's last batch, and
+    `on_train_end` of a finished job.
+    """
+    epochs: Any = trainer.fit_loop.epoch_progress.current
+    is_ended = position[0] >= epochs.started or 0 <= trainer.max_steps <= trainer.global_step
+    for callback in cast(Any, trainer).callbacks:
+        if isinstance(callback, WeightAveraging) and epochs.processed < epochs.started and is_ended:
+            callback.on_train_epoch_end(trainer, trainer.lightning_module)
     restart_fit_loop(trainer, position)
     last_epoch = position[0] - (position[1] == 0)
     for callback in cast(Any, trainer).callbacks:

@@ -220,10 +220,7 @@ class CheckpointWriter:
 
         def write_checkpoint(destination: Any) -> None:
             save(checkpoint, destination, **kwargs)
-            engine: Any = getattr(self._trainer.strategy, "deepspeed_engine", None)
-            commit = getattr(engine, "_commit_decoupled_checkpoint", None)
-            if commit and engine.checkpoint_engine.is_decoupled():
-                commit()  # DeepSpeed would do so in its next step.
+            _commit_deepspeed_save(self._trainer)
             if not self._async_plugin:  # With a sharded strategy, every process writes.
                 self._trainer.strategy.barrier()
 
@@ -367,6 +364,7 @@ class FinalSaveRecorder:
         trainer, saved = self._trainer, checkpoint.get(self._state_key) or {}
         is_resumable = "optimizer_states" in checkpoint and saved.get("loader") == self._state
         self._save(checkpoint, filepath, *args, **kwargs)
+        _commit_deepspeed_save(trainer)
         if not is_resumable or trainer.training or not trainer.is_global_zero:
             return
         plugin: Any = trainer.strategy.checkpoint_io
@@ -433,6 +431,14 @@ def find_named_checkpoint(loader: Loader, path: Any) -> Checkpoint | None:
                     check_rollback_holds(store, last, entry)
                     return entry.to_checkpoint()
     return None
+
+
+def _commit_deepspeed_save(trainer: Trainer) -> None:
+    """Wait for the `decoupled` writer, as DeepSpeed's next step would. Every process calls this."""
+    engine: Any = getattr(trainer.strategy, "deepspeed_engine", None)
+    commit = getattr(engine, "_commit_decoupled_checkpoint", None)
+    if commit and engine.checkpoint_engine.is_decoupled():
+        commit()
 
 
 def _is_partial_model(trainer: Trainer, path: Any) -> bool:

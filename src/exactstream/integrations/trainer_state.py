@@ -31,6 +31,13 @@ from exactstream.storage import Store
 Result = TypeVar("Result")
 
 
+class PlateauState(TypedDict):
+    """What Lightning's schedulers that take a metric need after a resume."""
+
+    metrics: dict[str, float]  # The last value of each monitored metric.
+    stepped_batch_count: int  # The batches after which those with `interval="step"` have stepped.
+
+
 class SavedState(TypedDict):
     """What the trainer's checkpoint stores."""
 
@@ -38,6 +45,7 @@ class SavedState(TypedDict):
     loader: dict[str, Any]
     batch_count: NotRequired[int]  # In Lightning, the batches that optimizer steps have applied.
     next_position: NotRequired[tuple[int, int]]  # In Lightning, the next epoch and `batch_idx`.
+    plateau: NotRequired[PlateauState]
     next_epoch: NotRequired[int]  # In the Hugging Face Trainer.
 
 
