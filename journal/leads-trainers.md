@@ -22,7 +22,7 @@ Megatron-LM was ff7fe98d15. torchtitan 0.5.0 was installed without its pins: `at
 | Megatron's `--async-save` | Not run: it needs `nvidia-resiliency-ext` 0.7.1, and the newest for this Python was 0.6.0. |
 | `save_strategy="epoch"` | [Fixed](huggingface-epoch-strategies.md) |
 | A DDP save hung in Lightning's SIGTERM handler | [Fixed](lightning-sigterm-during-a-save.md) |
-| Lightning's `ReduceLROnPlateau` | [Open](plateau-scheduler-after-a-resume.md), and Lightning's own behavior. With and without the adapter, resumes from the same checkpoints differed from an uninterrupted run, for three metrics and intervals, and every step and epoch of four epochs. |
+| Lightning's `ReduceLROnPlateau` | [Later fixed, except for two cases](plateau-scheduler-after-a-resume.md), and Lightning's own behavior. With and without the adapter, resumes from the same checkpoints differed from an uninterrupted run, for three metrics and intervals, and every step and epoch of four epochs. |
 | Lightning's `StochasticWeightAveraging` | [Fixed](lightning-weight-averaging.md) within an epoch, and [for a finished job](lightning-average-of-a-finished-job.md). |
 | `BackboneFinetuning` | [Fixed](lightning-finetuning-groups.md) |
 | Backups with SSE-C or archived objects | [Fixed](lightning-backups-of-encrypted-or-archived-models.md) |

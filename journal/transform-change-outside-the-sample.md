@@ -1,6 +1,6 @@
 # A transform that changes only outside the sample rows is accepted
 
-**This is still open.** This entry is an argument; no prototype was run.
+**This is an assumption of the guarantees,** because no loader can decide it. This entry is an argument; no prototype was run.
 
 A resume must accept the same function of the rows, and refuse another. It can inspect the transform or call it.
 
@@ -13,4 +13,4 @@ A resume must accept the same function of the rows, and refuse another. It can i
 Only transforming the whole corpus before the first checkpoint would remove such rows, and with `RowContext` that means every epoch.
 A larger sample only lowers the probability. `transform_version` supplies the missing information.
 
-**Test,** expected to fail: `test_resume_refuses_a_transform_that_rejects_one_more_row` in `tests/loader/test_known_issues.py`.
+**Test:** `test_resume_refuses_a_declared_transform_that_rejects_one_more_row`.
