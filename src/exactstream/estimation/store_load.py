@@ -53,7 +53,7 @@ def predict_store_load(
     request_count, byte_count = map(sum, zip(*step_reads, strict=True))
     resume_reads = [source.count_resume_reads() for source in reads]
     resume_count, resume_bytes = map(sum, zip(*resume_reads, strict=True))
-    # Each worker also reads the coordinator's address.
+    # Each machine also reads the coordinator's address. It may have only one worker.
     resume_count += _STARTUP_REQUEST_COUNT + world_size
     lost_seconds = None
     if limits := request.store_limits:
