@@ -5,6 +5,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, S
 from dataclasses import KW_ONLY, dataclass, field, fields
 from typing import Any, Literal
 
+from exactstream.assignment.settings import BalanceSettings
 from exactstream.errors import ConfigurationError, redact_locations
 from exactstream.storage import Location, StorageOptions
 from exactstream.validation import (
@@ -201,6 +202,13 @@ class BalanceOptions:
         token_count = check_optional_count("max_microbatch_tokens", self.max_microbatch_tokens)
         object.__setattr__(self, "attention_cost", attention_cost)
         object.__setattr__(self, "max_microbatch_tokens", token_count)
+
+
+def create_balance_settings(balance: BalanceOptions | None) -> BalanceSettings | None:
+    if balance is None:
+        return None
+    has_row_cost, max_tokens = balance.row_cost is not None, balance.max_microbatch_tokens
+    return BalanceSettings(balance.unit, has_row_cost, balance.attention_cost, max_tokens)
 
 
 @dataclass(frozen=True, kw_only=True)

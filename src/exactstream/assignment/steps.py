@@ -12,19 +12,6 @@ from exactstream.order.ownership import get_owner
 from exactstream.order.shuffle import IntArray, compute_offsets
 from exactstream.order.steps import StepSummary
 
-# What an owner reports about an item. It names a slot and no step or rank, so it stays valid when
-# the batch size or the world size changes.
-ITEM_RECORD = np.dtype(
-    [
-        ("slot", "<i8"),
-        ("fragment", "<i4"),  # Its index in the slot's sequence, or 0 for a whole item.
-        ("token_count", "<i8"),
-        ("target_count", "<i4"),
-        ("next_target_count", "<i1"),
-        ("cost", "<f8"),
-    ]
-)
-
 
 class AssignedStep(NamedTuple):
     """The batch of rank r is `indices[rank_offsets[r]:rank_offsets[r + 1]]`, of the records."""

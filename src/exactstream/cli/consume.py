@@ -17,6 +17,7 @@ from exactstream.cli.arguments import (
     parse_index,
     parse_number,
 )
+from exactstream.cli.balance_arguments import create_balance_options
 from exactstream.cli.loader_arguments import (
     add_loader_arguments,
     create_loader_options,
@@ -29,7 +30,7 @@ from exactstream.cli.source_arguments import (
     identify_compiled_list,
 )
 from exactstream.importing import import_optional_transform
-from exactstream.options import PackingOptions
+from exactstream.options import PackingOptions, create_balance_settings
 from exactstream.testing.events import LoggedSettings, describe_batch_sizes
 from exactstream.testing.faults import FAULT_POINTS, FAULT_SIGNALS, Fault
 
@@ -144,6 +145,7 @@ def _create_loader(arguments: argparse.Namespace) -> "exactstream.Loader":
         read_only=arguments.read_only,
         supersede=arguments.supersede,
         packing=PackingOptions(length, arguments.separator_token_id) if length else None,
+        balance=create_balance_options(arguments),
         options=create_loader_options(arguments),
     )
 
@@ -161,6 +163,7 @@ def _create_logged_settings(arguments: argparse.Namespace) -> LoggedSettings:
         separator_token_id=arguments.separator_token_id,
         transform=arguments.transform,
         transform_is_batched=arguments.transform_batch_size is not None,
+        balance=create_balance_settings(create_balance_options(arguments)),
         transform_takes_context=arguments.transform_with_context,
         bad_row_errors=list_bad_row_errors(arguments),
     )

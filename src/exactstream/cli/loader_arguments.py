@@ -13,6 +13,7 @@ from exactstream.cli.arguments import (
     parse_index,
     parse_number,
 )
+from exactstream.cli.balance_arguments import add_balance_arguments
 from exactstream.cli.source_arguments import add_source_arguments
 from exactstream.importing import import_error_types
 from exactstream.options import LoaderOptions, PrefetchOptions, TimeoutOptions, TransformOptions
@@ -46,6 +47,7 @@ def add_loader_arguments(parser: argparse.ArgumentParser) -> None:
         add_seconds_option(group, option, getattr(TimeoutOptions, field.name), dest=field.name)
     _add_transform_pool_arguments(add_transform_arguments(parser))
     _add_packing_arguments(parser)
+    add_balance_arguments(parser)
     add_source_arguments(parser)
     add_storage_options(parser, StorageOptions.retry_timeout_seconds)
 

@@ -1,4 +1,4 @@
-"""Estimate steps, tokens and epochs per source, balance, memory and reads, before a job starts.
+"""Estimate steps, tokens and epochs per source, goodput, memory and reads, before a job starts.
 
 Several indexes form a mixture. Memory excludes the interpreters, their libraries and the
 transform's own state. With packing, a token is taken to come from four decoded bytes of text.
@@ -26,6 +26,7 @@ from exactstream.cli.arguments import (
     parse_subset,
     parse_weight,
 )
+from exactstream.cli.balance_arguments import add_balance_arguments, create_balance_options
 from exactstream.cli.output import (
     add_json_option,
     format_bytes,
@@ -94,6 +95,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         nargs=3,
         metavar=("REQUESTS_PER_SECOND", "BYTES_PER_SECOND", "LATENCY_SECONDS"),
     )
+    add_balance_arguments(parser, has_row_cost=False)
     add_json_option(parser)
     add_storage_options(parser)
 
@@ -106,6 +108,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         PlanRequest,
         arguments,
         global_batch_size=create_batch_sizes(arguments),
+        balance=create_balance_options(arguments),
         world_sizes=arguments.workers,
         ending_sources=arguments.ends_job,
         startup_seconds=0.0,
@@ -124,7 +127,10 @@ def run_command(arguments: argparse.Namespace) -> int:
         check_number("startup_seconds", startup_seconds, 0)
         request = replace(request, store_limits=limits, startup_seconds=startup_seconds)
         plan = compute_plan(indexes, request)
-    print_result(arguments, plan, lambda _: _print_plan(plan, arguments.index_location))
+    has_equal_counts = not (request.balance and request.balance.unit)
+    print_result(
+        arguments, plan, lambda _: _print_plan(plan, arguments.index_location, has_equal_counts)
+    )
     return 0
 
 
@@ -178,7 +184,7 @@ def _print_forecast(forecast: JobForecast | None, locations: list[str]) -> None:
     print_table(["source", "tokens" if tokens else "rows", "epochs", "ends in step"], rows)
 
 
-def _print_plan(plan: JobPlan, locations: list[str]) -> None:
+def _print_plan(plan: JobPlan, locations: list[str], has_equal_counts: bool) -> None:
     print_line(
         f"{plan.row_count:,} rows of about {format_bytes(plan.mean_row_bytes)} in "
         f"{plan.file_count:,} files ({format_bytes(plan.stored_bytes)})"
@@ -190,14 +196,16 @@ def _print_plan(plan: JobPlan, locations: list[str]) -> None:
         (
             world.world_size,
             f"{world.global_batch_size:,}",
-            f"{world.min_rank_row_count} to {world.max_rank_row_count}",
-            f"{world.utilization:.0%}",
+            f"{world.min_rank_row_count} to {world.max_rank_row_count}"
+            if has_equal_counts
+            else "any",
+            f"{world.utilization:.1%}",
             f"{world.memory_bytes / 1e9:.3f} GB",
             format_bytes(world.resume_bytes),
         )
         for world in plan.worlds
     ]
-    balance_headers = ["workers", "batch size", "rows per rank", "utilization"]
+    balance_headers = ["workers", "batch size", "rows per rank", "goodput"]
     print_table([*balance_headers, "memory per worker", "read per resume"], rows)
     print_line()
     _print_store_load(plan)

@@ -11,9 +11,11 @@ from exactstream.cli.arguments import (
     add_storage_options,
     create_storage_options,
     parse_columns,
+    parse_count,
     parse_index,
     parse_step_range,
 )
+from exactstream.cli.balance_arguments import add_balance_arguments, create_balance_options
 from exactstream.cli.build_selection import select_build
 from exactstream.cli.checkpoint_location import open_location
 from exactstream.cli.loader_arguments import add_transform_arguments, list_bad_row_errors
@@ -32,9 +34,23 @@ from exactstream.importing import import_optional_transform, import_transform
 from exactstream.index import Index, open_index
 from exactstream.options import PackingOptions, Source, TransformOptions
 from exactstream.replay import ReplayedStep, StepReplayer
+from exactstream.replay.items import RankAssignment
+from exactstream.runtime.balance import describe_balance
 from exactstream.runtime.configuration import check_token_sources, create_transform_caller
 from exactstream.transform.executor import TransformPool
 from exactstream.transform.failure_classifier import create_row_context
+
+_COLUMNS = {
+    "split": "split_id",
+    "source": "source",
+    "row ID": "row_id",
+    "path": "path",
+    "row index": "row_index",
+    "token offsets": "token_offsets",
+    "all row IDs": "packed_row_ids",
+    "ranks": "ranks",
+    "microbatches": "microbatches",
+}
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -60,6 +76,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "packing, and after the latest checkpoint",
     )
     add("--run-number", type=parse_index, help="whose steps to show after the latest checkpoint")
+    add("--world-size", type=parse_count, metavar="COUNT", help="show each item's rank")
+    add_balance_arguments(parser)
     group = add_transform_arguments(parser)
     group.add_argument("--lists-as-numpy", action="store_true")
     group.add_argument("--filter", metavar="MODULE:FUNCTION")
@@ -171,7 +189,14 @@ def _replay_steps(
         return index
 
     create_pool = cache(partial(_create_pool, arguments, resources))
+    balance = create_balance_options(arguments)
+    if balance and not arguments.world_size:
+        raise ConfigurationError("the balance options need --world-size")
+    if balance and balance.row_cost and not arguments.read_data:
+        raise ConfigurationError("--row-cost needs --read-data")
+    assignment = RankAssignment(arguments.world_size, balance) if arguments.world_size else None
     for steps, job in replayer.divide_steps(arguments.step):
+        describe_balance(balance, job.packing)
         sources, pool = [source for source in job.sources if source.name in locations], None
         indexes = {s.name: open_source(s.name, s.columns, s.subset) for s in sources}
         if arguments.read_data:
@@ -189,7 +214,11 @@ def _replay_steps(
             if job.packing:
                 check_token_sources(indexes[name] for name in names)
         yield from replayer.replay_steps(
-            steps, indexes, reads_data=arguments.read_data, transform_pool=pool
+            steps,
+            indexes,
+            reads_data=arguments.read_data,
+            transform_pool=pool,
+            assignment=assignment,
         )
 
 
@@ -201,13 +230,13 @@ def _print_step(step: ReplayedStep) -> None:
         f"Step {step.step}, epoch {step.epoch}: {len(step.items):,} "
         f"{unit}{', skipped by a rollback' * step.is_skipped}"
     )
-    headers = ["split", "source", "row ID", "path", "row index", "token offsets", "all row IDs"]
-    headers = headers if is_packed else headers[:-2]
-    get_cells = attrgetter(
-        "split_id", "source", "row_id", "path", "row_index", "token_offsets", "packed_row_ids"
-    )
     if known_items:
-        print_table(headers, [get_cells(item)[: len(headers)] for item in known_items])
+        columns = {
+            header: name
+            for header, name in _COLUMNS.items()
+            if any(getattr(item, name) is not None for item in known_items)
+        }
+        print_table(list(columns), map(attrgetter(*columns.values()), known_items))
     if unknown_items := [item for item in step.items if item.candidate_row_ids]:
         print_line(f"{len(unknown_items):,} of them depend on rows that a takedown has erased:")
         get_cells = attrgetter("split_id", "source", "candidate_row_ids")

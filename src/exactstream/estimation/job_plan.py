@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from dataclasses import asdict, dataclass, replace
 
 from exactstream.estimation.forecast import JobForecast, count_steps, forecast_epochs, forecast_job
+from exactstream.estimation.goodput import GoodputModel
 from exactstream.estimation.request import PlanRequest
 from exactstream.estimation.source_sizes import SourceSizes, measure_sources
 from exactstream.estimation.store_limits import StoreLimits
@@ -12,6 +13,7 @@ from exactstream.estimation.worker_memory import predict_memory
 from exactstream.index import Index
 from exactstream.order.balance import MIN_UTILIZATION, compute_balance
 from exactstream.order.state import JobSettings
+from exactstream.runtime.balance import describe_balance
 from exactstream.runtime.configuration import set_batch_sizes
 
 
@@ -21,8 +23,9 @@ class WorldPlan(StoreLoad):
 
     Attributes:
         global_batch_size: With a schedule, the largest.
-        utilization: The mean rows per rank, over the mean rows of each step's largest batch.
-            With a schedule, that of the least even batch size.
+        min_rank_row_count, max_rank_row_count: They assume equal counts.
+        utilization: The expected goodput without faults: the mean cost of a rank's batch, over that
+            of the costliest. With a schedule, that of the least even batch size.
         memory_bytes: The index, open blocks and full prefetch queue of the rank with most splits.
         read_amplification: The reads per block. Above 1, open blocks exceed the memory budget.
     """
@@ -68,8 +71,13 @@ def compute_plan(index: Index | Sequence[Index], request: PlanRequest) -> JobPla
     item_count = sum(source.item_count for source in sources) * (1 - request.bad_row_fraction)
     step_count = count_steps(job, round(item_count))
     stop_step = forecast.step_count if forecast else request.stop_step
+    options = request.balance
+    if options and not job.packing:
+        options = replace(options, row_cost=len)
+    balance = describe_balance(options, job.packing)
+    model = GoodputModel(sources, balance, request.sequence_length) if balance else None
     worlds = [
-        _plan_world(sources, request, job, step_count, stop_step, world_size)
+        _plan_world(sources, request, job, model, step_count, stop_step, world_size)
         for world_size in request.world_sizes
     ]
     warnings = [] if step_count else ["an epoch yields no step, so the loader raises"]
@@ -82,8 +90,8 @@ def compute_plan(index: Index | Sequence[Index], request: PlanRequest) -> JobPla
     for world in worlds:
         if world.utilization < MIN_UTILIZATION:
             warnings.append(
-                f"batches are uneven with {world.world_size} workers; they are even with "
-                "an elastic batch size, or if global_batch_size is a multiple of the worker count"
+                f"batches are uneven with {world.world_size} workers; try --elastic-batch-size, "
+                "or with packing --balance fragment"
             )
         if world.read_amplification > 1:
             warnings.append(
@@ -127,6 +135,7 @@ def _plan_world(
     sources: list[SourceSizes],
     request: PlanRequest,
     job: JobSettings,
+    model: GoodputModel | None,
     step_count: int,
     stop_step: int | None,
     world_size: int,
@@ -140,6 +149,8 @@ def _plan_world(
     batch_sizes = {job.global_batch_size, *later_sizes}
     balances = (compute_balance(size, world_size) for size in batch_sizes)
     min_row_counts, max_row_counts, utilizations = zip(*balances, strict=True)
+    if model:
+        utilizations = tuple(model.predict_goodput(n, split_count, world_size) for n in batch_sizes)
     memory = predict_memory(sources, request, split_count, world_size)
     store_load = predict_store_load(sources, request, split_count, world_size, step_count, memory)
     return WorldPlan(

@@ -6,7 +6,13 @@ from dataclasses import dataclass
 
 from exactstream.errors import ConfigurationError
 from exactstream.estimation.store_limits import StoreLimits
-from exactstream.options import BatchSizes, ElasticBatchSize, PrefetchOptions, Source
+from exactstream.options import (
+    BalanceOptions,
+    BatchSizes,
+    ElasticBatchSize,
+    PrefetchOptions,
+    Source,
+)
 from exactstream.reading.read_policy import count_read_ahead_steps
 from exactstream.validation import check_integer
 
@@ -23,6 +29,7 @@ class PlanRequest:
         tokens_per_row: One mean for each index, with the separator. The default is an estimate.
         stop_step: Where training stops, if that is before the end of the data.
         sequence_length: That of `PackingOptions`, or None without packing.
+        balance: Without packing, a row's token count stands in for `row_cost`.
         result_bytes: The memory of one transformed row, or None without a transform.
         step_seconds: The duration of a training step, which sets the default prefetch depth.
         startup_seconds: What a worker takes to start Python and import its libraries.
@@ -41,6 +48,7 @@ class PlanRequest:
     tokens_per_row: Sequence[float] | None = None
     stop_step: int | None = None
     sequence_length: int | None = None
+    balance: BalanceOptions | None = None
     result_bytes: int | None = None
     step_seconds: float = 0.5
     startup_seconds: float = 0.0

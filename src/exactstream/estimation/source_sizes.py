@@ -28,16 +28,20 @@ class SourceSizes:
         share: Its share of the job's items.
         lane_count: The lanes of each queue.
         item_count: Its rows, or its sequences when packing.
+        row_token_count: A row's mean tokens.
         block_bytes: The mean stored size of a block.
         open_block_bytes: The mean memory of the block at a random row.
         stored_page_bytes: 0 if the pages are in the root.
     """
 
-    def __init__(self, index: Index, share: float, lane_count: int, item_count: float) -> None:
+    def __init__(
+        self, index: Index, share: float, lane_count: int, item_count: float, row_token_count: float
+    ) -> None:
         self.index = index
         self.share = share
         self.lane_count = lane_count
         self.item_count = item_count
+        self.row_token_count = row_token_count
         self.item_row_count = index.selection.rows.row_count / item_count
         self.block_row_count = index.row_count / index.block_count
         self.item_block_count = self.item_row_count / self.block_row_count
@@ -80,12 +84,12 @@ def measure_sources(
     weights = [max([s.weight, *dict(s.weight_changes).values()]) for s in settings]
     for number, (index, source) in enumerate(zip(indexes, settings, strict=True)):
         item_count = float(source.row_count)
+        counts = request.tokens_per_row
+        token_count = counts[number] if counts else _estimate_row_tokens(index)
         if packing:
-            counts = request.tokens_per_row
-            item_count *= counts[number] if counts else _estimate_row_tokens(index)
-            item_count /= packing.sequence_length
+            item_count = item_count * token_count / packing.sequence_length
         share = weights[number] / sum(weights)
-        sizes.append(SourceSizes(index, share, lane_counts[source.name], item_count))
+        sizes.append(SourceSizes(index, share, lane_counts[source.name], item_count, token_count))
     return sizes, job
 
 

@@ -1,7 +1,7 @@
 """An owner's items of one step: what it reports about them, and how it answers requests."""
 
 import math
-from itertools import pairwise
+from collections.abc import Callable
 from numbers import Real
 from typing import Any, NamedTuple
 
@@ -9,12 +9,12 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from exactstream.assignment.steps import ITEM_RECORD
+from exactstream.assignment.records import ITEM_RECORD, compute_cost, create_packed_records
+from exactstream.assignment.settings import BalanceSettings
 from exactstream.errors import ConfigurationError, TransformError, redact_secrets
 from exactstream.exchange.encoding import UnencodableError, encode_item
 from exactstream.exchange.frames import MAX_BODY_BYTES
-from exactstream.options import BalanceOptions
-from exactstream.order.packing import PackedSequence, split_sequence
+from exactstream.order.packing import PackedSequences, split_sequence
 from exactstream.order.shuffle import IntArray
 from exactstream.order.steps import ROW_ID, Step
 from exactstream.packed_collator import count_targets
@@ -65,7 +65,9 @@ class OwnedItems(NamedTuple):
         return ItemReply(self.ids[:, indices[: len(values)]].astype("<i8").tobytes(), values)
 
 
-def describe_items(step: Step, balance: BalanceOptions | None) -> OwnedItems:
+def describe_items(
+    step: Step, balance: BalanceSettings | None, row_cost: Callable[[Any], float] | None
+) -> OwnedItems:
     """Return the items of a rank's own splits, in the unit of `balance` and with their costs.
 
     Raises:
@@ -73,57 +75,51 @@ def describe_items(step: Step, balance: BalanceOptions | None) -> OwnedItems:
         ConfigurationError: An item exceeds `max_microbatch_tokens`.
     """
     values, ids, slots = step.items, step.ids, np.frombuffer(step.slots, np.int64)
-    fragment_indices: Any = 0
-    is_packed = not isinstance(step.rows, list)
-    if balance and balance.unit == "fragment" and is_packed:
-        counts = [len(sequence.row_ids) for sequence in values]
-        values = [fragment for sequence in values for fragment in split_sequence(sequence)]
-        ids, slots = ids.repeat(counts, axis=1), slots.repeat(counts)
-        ids[ROW_ID] = [fragment.row_ids[0] for fragment in values]
-        fragment_indices = [index for count in counts for index in range(count)]
-    records = np.zeros(len(values), ITEM_RECORD)
-    records["slot"], records["fragment"], records["cost"] = slots, fragment_indices, 1
-    if balance and values:
+    if balance and isinstance(step.rows, PackedSequences):
+        values, ids, records = _describe_sequences(step, step.rows, slots, balance)
+    else:
+        records = np.zeros(len(values), ITEM_RECORD)
+        records["slot"], records["cost"] = slots, 1
+    if balance and row_cost and values:
         row_ids = ids[ROW_ID].tolist()
-        measures = [
-            _measure_item(value, row_id, balance, is_packed)
-            for value, row_id in zip(values, row_ids, strict=True)
-        ]
-        names = ("cost", "token_count", "target_count", "next_target_count")
-        for name, column in zip(names, zip(*measures, strict=True), strict=True):
-            records[name] = column
+        costs = np.array([_call_row_cost(row_cost, *p) for p in zip(values, row_ids, strict=True)])
+        records["cost"] = compute_cost(costs, balance.attention_cost)
+        if isinstance(step.rows, list):
+            records["token_count"] = np.ceil(costs)
+            if costs.max() > (balance.max_microbatch_tokens or math.inf):
+                raise ConfigurationError(
+                    f"row_cost is {costs.max():g} for row ID {row_ids[costs.argmax()]}, which "
+                    f"exceeds max_microbatch_tokens={balance.max_microbatch_tokens}. Raise that "
+                    "limit, or truncate rows in the transform"
+                )
     return OwnedItems(step.step, values, ids, records)
 
 
-def _measure_item(
-    item: Any, row_id: int, balance: BalanceOptions, is_packed: bool
-) -> tuple[float, int, int, int]:
-    """Return the cost, the token count and the two target counts."""
-    if is_packed:
-        if balance.row_cost:
-            cost = _call_row_cost(item, row_id, balance)
-        else:
-            cost = _compute_sequence_cost(item, balance.attention_cost)
-        return cost, len(item.token_ids), *count_targets(item)
-    length = _call_row_cost(item, row_id, balance) if balance.row_cost else 1.0
-    if balance.max_microbatch_tokens and length > balance.max_microbatch_tokens:
-        raise ConfigurationError(
-            f"row_cost is {length:g} for row ID {row_id}, which exceeds max_microbatch_tokens="
-            f"{balance.max_microbatch_tokens}. Raise that limit, or truncate rows in the transform"
-        )
-    return length + balance.attention_cost * length * length, math.ceil(length), 0, 0
+def _describe_sequences(
+    step: Step, sequences: PackedSequences, slots: IntArray, balance: BalanceSettings
+) -> tuple[list[Any], IntArray, NDArray[Any]]:
+    starts, counts = sequences.fragment_offsets[:-1], np.diff(sequences.fragment_offsets)
+    row_ids, _, ends = sequences.fragments[:, :3].T
+    lengths = np.diff(ends, prepend=0)
+    lengths[starts] = ends[starts]
+    indices = np.arange(len(ends)) - starts.repeat(counts)
+    sequence_length = sequences.token_ids.shape[1] - 1
+    records = create_packed_records(
+        slots.repeat(counts), indices, lengths, sequence_length, balance
+    )
+    values, ids = step.items, step.ids
+    if balance.unit == "fragment":
+        values = [fragment for sequence in values for fragment in split_sequence(sequence)]
+        ids = ids.repeat(counts, axis=1)
+        ids[ROW_ID] = row_ids
+    target_counts = np.array(list(map(count_targets, values)), np.int64).reshape(-1, 2)
+    records["target_count"], records["next_target_count"] = target_counts.T
+    return values, ids, records
 
 
-def _compute_sequence_cost(sequence: PackedSequence, attention_cost: float) -> float:
-    """The padding counts as one more fragment."""
-    square_sum = sum((stop - start) ** 2 for start, stop in pairwise(sequence.document_boundaries))
-    return len(sequence.token_ids) + attention_cost * (square_sum + sequence.padding_token_count**2)
-
-
-def _call_row_cost(item: Any, row_id: int, balance: BalanceOptions) -> float:
-    assert balance.row_cost
+def _call_row_cost(row_cost: Callable[[Any], float], item: Any, row_id: int) -> float:
     try:
-        cost = balance.row_cost(item)
+        cost = row_cost(item)
     except Exception as error:
         raise TransformError(
             f"row_cost raised {redact_secrets(repr(error))} for row ID {row_id}"

@@ -7,8 +7,9 @@ from collections.abc import Callable
 import numpy as np
 from msgspec.structs import replace
 
+from exactstream.assignment.records import ITEM_RECORD
 from exactstream.assignment.settings import BalanceSettings
-from exactstream.assignment.steps import ITEM_RECORD, assign_step
+from exactstream.assignment.steps import assign_step
 from exactstream.exchange.messages import (
     ExchangeEvent,
     ExchangeRequest,

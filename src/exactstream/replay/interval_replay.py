@@ -15,7 +15,7 @@ from exactstream.index.tombstone_list import read_tombstones
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.state import DROPPED_STAGE, NONDETERMINISM_MESSAGE, BadRow, JobState
 from exactstream.order.steps import Step
-from exactstream.replay.items import ReplayedStep, StepItem, describe_step
+from exactstream.replay.items import RankAssignment, ReplayedStep, StepItem, describe_step
 from exactstream.replay.jobs import DecodingJob, InexactQueue, Interval, RowIdJob, SingleRankJob
 from exactstream.transform.executor import TransformPool
 
@@ -27,6 +27,10 @@ class IntervalReplay:
     interval: Interval
     indexes: Mapping[str, Index]
     steps: range
+    assignment: RankAssignment | None = None
+
+    def describe_step(self, step: Step) -> ReplayedStep:
+        return describe_step(step, self.interval.start.split_count, self.assignment)
 
     def replay_from_list(self, bad_row_ids: dict[tuple[str, int], set[int]]) -> list[Step] | None:
         try:
@@ -58,7 +62,7 @@ class IntervalReplay:
             if steps is not None and (
                 stop is None or self._has_same_totals(job, stop, bad_rows, lost_row_count)
             ):
-                found = list(map(describe_step, steps))
+                found = list(map(self.describe_step, steps))
         if found is None:
             raise ConfigurationError(
                 f"replaying step {self.steps.start} does not reproduce the next checkpoint: the "
@@ -118,7 +122,7 @@ class IntervalReplay:
             if not job.is_in_first_phase(step.boundary):
                 break
             boundary = step.boundary
-            described = describe_step(step)
+            described = describe_step(step, start.split_count, None)  # Its costs are unknown.
             for item, value in zip(described.items, step.items, strict=True):
                 delivered_rows.update((item.source, i) for i in item.packed_row_ids or ())
                 if item.packed_row_ids and value.padding_token_count:

@@ -1,11 +1,15 @@
 """The result of a replay, as `show --step` prints it."""
 
 from collections.abc import Iterator, Mapping
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
+from exactstream.assignment.steps import assign_step
+from exactstream.exchange.items import describe_items
 from exactstream.index import Index
+from exactstream.options import BalanceOptions, create_balance_settings
 from exactstream.order import step_rows
 from exactstream.order.packing import PackedSequence
 from exactstream.order.shuffle import IntArray
@@ -29,6 +33,16 @@ class StepItem(msgspec.Struct, omit_defaults=True):
     first_token_offset: int | None = None
     token_offsets: list[int] | None = None
     candidate_row_ids: list[int] | None = None
+    # If the assignment is requested: one entry, or with fragments one for each packed row.
+    ranks: list[int] | None = None
+    microbatches: list[int] | None = None
+
+
+class RankAssignment(NamedTuple):
+    """The arguments of `Loader` that decide which rank gets an item."""
+
+    world_size: int
+    balance: BalanceOptions | None
 
 
 class ReplayedStep(msgspec.Struct):
@@ -51,13 +65,30 @@ def group_fragments(source_name: str, matrix: IntArray, is_packed: bool) -> Iter
         yield item
 
 
-def describe_step(step: Step) -> ReplayedStep:
+def describe_step(step: Step, split_count: int, assignment: RankAssignment | None) -> ReplayedStep:
     items = list(map(StepItem, step.source_names, step.source_epochs, step.split_ids, step.row_ids))
     for item, value in zip(items, step.items, strict=True):
         if isinstance(value, PackedSequence):
             item.packed_row_ids, item.first_token_offset = value.row_ids, value.first_token_offset
             item.token_offsets = value.token_offsets
+    if assignment and items:
+        _set_ranks(items, step, split_count, assignment)
     return ReplayedStep(step.step, step.epoch, False, items)
+
+
+def _set_ranks(
+    items: list[StepItem], step: Step, split_count: int, assignment: RankAssignment
+) -> None:
+    world_size, options = assignment
+    balance = create_balance_settings(options)
+    records = describe_items(step, balance, options.row_cost if options else None).records
+    assigned = assign_step(records, split_count, world_size, balance)
+    ranks = np.arange(world_size).repeat(np.diff(assigned.rank_offsets))
+    columns = np.stack([ranks, assigned.microbatches])[:, assigned.indices.argsort()]
+    parts = np.split(columns, np.flatnonzero(records["fragment"] == 0)[1:], axis=1)
+    for item, part in zip(items, parts, strict=True):
+        item.ranks, microbatches = part.tolist()
+        item.microbatches = microbatches if options and options.max_microbatch_tokens else None
 
 
 def locate_items(items: list[StepItem], indexes: Mapping[str, Index]) -> list[StepItem]:

@@ -26,9 +26,9 @@ from exactstream.order.state import JobSettings, JobState, get_job_epoch
 from exactstream.order.steps import Step
 from exactstream.replay.interval_replay import IntervalReplay
 from exactstream.replay.items import (
+    RankAssignment,
     ReplayedStep,
     StepItem,
-    describe_step,
     group_fragments,
     locate_items,
 )
@@ -79,6 +79,7 @@ class StepReplayer:
         *,
         reads_data: bool = False,
         transform_pool: TransformPool | None = None,
+        assignment: RankAssignment | None = None,
     ) -> Iterator[ReplayedStep]:
         """Yield `steps`. Packing, and steps after the latest checkpoint, need `reads_data`."""
         skipped = [range(*bounds) for bounds in self._lineage[-1].skipped_steps]
@@ -101,13 +102,13 @@ class StepReplayer:
                     interval.start, listed_error_types=self._error_types
                 )
                 interval = interval._replace(start=start)
-            replay = IntervalReplay(interval, builds, range(steps.start, stop_step))
+            replay = IntervalReplay(interval, builds, range(steps.start, stop_step), assignment)
             if reads_data:
                 bad_rows = list(iterate_segments(self._store, interval.entries))
                 lost_row_count = self._count_bad_rows(interval.entries) - len(bad_rows)
                 found = replay.replay_from_data(transform_pool, bad_rows, lost_row_count)
             else:
-                found = list(map(describe_step, self._replay_from_list(replay)))
+                found = list(map(replay.describe_step, self._replay_from_list(replay)))
             if not found:
                 raise ConfigurationError(f"the job ends before step {steps.start}")
             for step in found:

@@ -7,7 +7,7 @@ import numpy as np
 from exactstream.assignment.settings import BalanceSettings
 from exactstream.batch import MicrobatchCollator
 from exactstream.errors import ConfigurationError
-from exactstream.options import BalanceOptions
+from exactstream.options import BalanceOptions, create_balance_settings
 from exactstream.order.balance import MIN_UTILIZATION, compute_balance
 from exactstream.order.packing import PackedFragment, PackedSequence
 from exactstream.order.state import PackingSettings
@@ -47,7 +47,7 @@ def describe_balance(
             f"with packing, row_cost replaces the formula with attention_cost={attention_cost}. "
             "Set only one of them"
         )
-    return BalanceSettings(balance.unit, balance.row_cost is not None, attention_cost, max_tokens)
+    return create_balance_settings(balance)
 
 
 def create_padding_item(

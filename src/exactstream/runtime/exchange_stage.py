@@ -146,7 +146,8 @@ class ExchangeStage:
                 raise self._offer_error
             self._skip_check = self._skip_check or PendingSkipCheck(self._skip_rows)
             self._skip_check.check_step(pending.step)
-            return describe_items(pending.step, self._resources.balance)
+            row_cost = balance.row_cost if (balance := self._resources.balance) else None
+            return describe_items(pending.step, self._resources.balance_settings, row_cost)
         except BaseException as error:
             pending.error = self._offer_error = error
             pending.has_items = True

@@ -4,14 +4,15 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from exactstream.assignment.steps import ITEM_RECORD, assign_step
+from exactstream.assignment.records import ITEM_RECORD, create_packed_records
+from exactstream.assignment.steps import assign_step
 from exactstream.order.ownership import get_owner
 from exactstream.testing.verification.log_reader import Column
 from exactstream.testing.verification.report import Violation, ViolationKind, create_violations
 from exactstream.testing.verification.runs import LoggedRun, LogSlice, iterate_slices
 
 _ENTRIES_PER_CHUNK = 1 << 22  # Bounds the memory.
-_STEP, _RANK, _SLOT, _FRAGMENT, _TOKEN_COUNT = range(5)
+_STEP, _RANK = range(2)
 
 
 def check_assignment(run: LoggedRun) -> Iterator[Violation]:
@@ -67,19 +68,16 @@ def _list_entries(log_slice: LogSlice, rank: int, steps: Column) -> Column:
 
 def _is_right(run: LoggedRun, entries: Column) -> bool:
     balance, sequence_length = run.settings.balance, run.settings.sequence_length
-    lengths = entries[:, _TOKEN_COUNT]
-    is_fragment = bool(balance and balance.unit == "fragment")
-    starts = np.flatnonzero((entries[:, _FRAGMENT] == 0) | is_fragment)
-    ranks, records = entries[starts, _RANK], np.zeros(len(starts), ITEM_RECORD)
-    records["slot"], records["fragment"] = entries[starts, _SLOT], entries[starts, _FRAGMENT]
-    records["cost"] = 1
+    _, ranks, slots, fragment_indices, lengths = entries.T
+    is_item = (fragment_indices == 0) | bool(balance and balance.unit == "fragment")
+    ranks = ranks[is_item]
     if balance and balance.has_row_cost:  # The logs lack the costs.
         return bool(balance.unit or np.ptp(np.bincount(ranks, minlength=run.world_size)) <= 1)
     if balance and sequence_length:
-        token_counts, squares = (np.add.reduceat(v, starts) for v in (lengths, lengths**2))
-        padding_counts = 0 if is_fragment else sequence_length - token_counts
-        records["token_count"] = token_counts = token_counts + padding_counts
-        records["cost"] = token_counts + balance.attention_cost * (squares + padding_counts**2)
+        records = create_packed_records(slots, fragment_indices, lengths, sequence_length, balance)
+    else:
+        records = np.zeros(len(ranks), ITEM_RECORD)
+        records["slot"], records["cost"] = slots[is_item], 1
     if balance and records["token_count"].max() > (balance.max_microbatch_tokens or np.inf):
         return False
     expected = assign_step(records, run.split_count, run.world_size, balance)
