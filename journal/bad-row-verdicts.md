@@ -1,5 +1,7 @@
 # Telling bad rows from host faults
 
+[A contract](bad-row-contract.md) has since replaced the classification and the sampled confirmations.
+
 ## Problem
 
 In 0.1, any exception outside an allowlist made a row bad. 2,000 consecutive calls that raised a CUDA

@@ -16,6 +16,8 @@ _MAX_TASK_ROW_COUNT = 16_384
 _MAX_TASK_BYTES = 16 << 20
 _MAX_PLAIN_TASK_BYTES = 32 << 20  # If the decoded rows are the results, the budget covers them.
 _MAX_TASK_SECONDS = 0.25
+# Until all ranks have their first step, whose failures wait for the task of another worker.
+_MAX_FIRST_TASK_SECONDS = 0.02
 
 
 class PrefetchLimits:
@@ -84,11 +86,12 @@ class PrefetchLimits:
         weight = min(0.25, row_count / self.task_row_count) if self._result_bytes else 1.0
         self._row_seconds += weight * (seconds / row_count - self._row_seconds)
         self._result_bytes += weight * (result_bytes - self._result_bytes)
+        max_seconds = _MAX_TASK_SECONDS if self.depth.step_count >= 2 else _MAX_FIRST_TASK_SECONDS
         limit = min(
             self.task_row_count + row_count,
             _MAX_TASK_ROW_COUNT,
             self._max_task_bytes / max(self._open_row_bytes, self._result_bytes),
-            _MAX_TASK_SECONDS / max(self._row_seconds, 1e-9),
+            max_seconds / max(self._row_seconds, 1e-9),
         )
         self.task_row_count = max(1, int(limit))
 
