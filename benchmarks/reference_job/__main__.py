@@ -110,7 +110,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--servers", nargs="+", metavar="HOST:PORT", help="MinIO, with the tests' credentials")
     add("--hosts", nargs="+", default=["127.0.0.1"], help="the workers' machines")
     add("--host-index", type=int, default=0, help="this machine's index in --hosts")
-    add("--port", type=int, help="the first of 3 ports on the first host")
+    add("--port", type=int, help="the first of 20 ports on the first host")
     add(
         "--stages",
         nargs="*",
@@ -256,8 +256,7 @@ def run_stages(arguments: argparse.Namespace, stack: ExitStack) -> None:
             machine.barrier.wait()
         if "report" in stages and machine.host_index == 0:
             report_job(machine, checkout, job, pool, arguments.details)
-    if "collect" in stages:
-        machine.barrier.wait()  # Another host's next command must not connect to this barrier.
+    machine.barrier.wait()  # Another host's next command must not connect to this barrier.
 
 
 if __name__ == "__main__":

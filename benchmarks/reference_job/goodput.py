@@ -24,7 +24,9 @@ class TimeBudget(NamedTuple):
         idle: Waits for a rank with a costlier batch or microbatch.
         loader: What `next` adds to the steps after the first, unless they follow a checkpoint.
         checkpoint: What `save_checkpoint` and `next` add to the steps that follow one.
-        harness: What the ranks' late wake-ups add. The loader's use of their cores increases it.
+        harness: What late wake-ups add, up to those of the median machine's latest rank. A loader
+            increases them by using the cores or the GIL, which it does on all machines.
+        outliers: What later wake-ups add. They occur where a hypervisor withholds a core.
         restart: From the start of the processes to the start of the first step's compute.
         least: The least time in which any assignment of the same items could be computed.
     """
@@ -35,6 +37,7 @@ class TimeBudget(NamedTuple):
     loader: float
     checkpoint: float
     harness: float
+    outliers: float
     restart: float
     least: float
 
@@ -68,7 +71,7 @@ def _compute_step_seconds(log: LaunchLog) -> np.ndarray:
     releases = log.stack_step_values(records.RELEASE_RECORD)[:, :step_count]
     arrivals = log.stack_step_values(records.ARRIVAL_RECORD)[:, :step_count]
     start_times = np.append(log.start_time, releases[0, :-1, 0])
-    rows = []
+    first_ranks, rows = np.unique(log.machine_indices, return_index=True)[1], []
     for index, (microbatches, counts) in enumerate(
         zip(log.list_microbatches(), log.list_token_counts(), strict=True)
     ):
@@ -79,8 +82,14 @@ def _compute_step_seconds(log: LaunchLog) -> np.ndarray:
         useful, mean = costs.sum() / world_size, durations.sum() / world_size
         compute = durations.max(axis=0).sum()
         delay = releases[0, index, 0] - start_times[index] - compute
-        call_delays = arrivals[:, index, 0] - arrivals[:, index, 1] - start_times[index]
-        harness = (call_delays + durations[:, 0]).max() - durations[:, 0].max()
+        call_seconds, slacks = arrivals[:, index, 1], durations[:, 0].max() - durations[:, 0]
+        call_delays = arrivals[:, index, 0] - call_seconds - start_times[index]
+        typical_delay = np.median(np.maximum.reduceat(call_delays, first_ranks))
+        call_delays = call_delays.clip(max=typical_delay)
+        harness, expected_delay = (
+            (call_delays - slacks).max(),
+            (call_delays + call_seconds - slacks).max(),
+        )
         most_items = np.ceil(log.batches[:, index, 0].mean())
         least = max(mean, most_items * releases[:, index, 1].min(), releases[:, index, 2].max())
         if job.setup.loader_name == "zephon":  # Its log has the fragments of whole sequences.
@@ -90,8 +99,8 @@ def _compute_step_seconds(log: LaunchLog) -> np.ndarray:
             )
         if max_tokens := job.max_microbatch_tokens:
             least = max(least, compute_least_microbatch_seconds(counts, world_size, max_tokens))
-        waits = _divide_wait(log, log.delivered_steps[index], delay - harness)
-        delays = (*waits, harness, 0) if index else (0, 0, 0, delay)
+        waits = _divide_wait(log, log.delivered_steps[index], expected_delay - harness)
+        delays = (*waits, harness, delay - expected_delay, 0) if index else (0, 0, 0, 0, delay)
         rows.append((useful, max(0, mean - useful), compute - mean, *delays, least))
     return np.reshape(rows, (-1, len(TimeBudget._fields)))
 
@@ -99,14 +108,18 @@ def _compute_step_seconds(log: LaunchLog) -> np.ndarray:
 def compute_time_budget(log: LaunchLog, discarded_step: float = np.inf) -> TimeBudget:
     """Omit the compute from `discarded_step` on. A wait that SIGKILL interrupts counts."""
     if not log.steps:
-        return TimeBudget(0, 0, 0, 0, 0, 0, log.end_time - log.start_time, 0)
+        return TimeBudget(0, 0, 0, 0, 0, 0, 0, log.end_time - log.start_time, 0)
     seconds = _compute_step_seconds(log)
     kept = TimeBudget(*seconds[log.delivered_steps < discarded_step].sum(axis=0))
     total = TimeBudget(*seconds.sum(axis=0))
     last_waits = _divide_wait(log, log.steps.stop, compute_waits(log)[1][len(seconds) :].sum())
     loader, checkpoint = np.add((total.loader, total.checkpoint), last_waits)
     return kept._replace(
-        loader=loader, checkpoint=checkpoint, harness=total.harness, restart=total.restart
+        loader=loader,
+        checkpoint=checkpoint,
+        harness=total.harness,
+        outliers=total.outliers,
+        restart=total.restart,
     )
 
 
@@ -122,7 +135,8 @@ def compute_job_budget(logs: list[LaunchLog]) -> TimeBudget:
 
 def _format_shares(budget: TimeBudget, total: float) -> list[str]:
     values = (budget.idle, budget.padding, budget.loader, budget.checkpoint, budget.harness)
-    return [f"{budget.useful / total:.4f}", *(f"{value / total:.4f}" for value in values)]
+    shares = np.divide([budget.useful, *values, budget.outliers], total)
+    return [f"{share:.4f}" for share in (*shares, budget.useful / (total - budget.outliers))]
 
 
 def print_goodput(logs: list[LaunchLog]) -> None:
@@ -136,7 +150,7 @@ def print_goodput(logs: list[LaunchLog]) -> None:
             [*counts, f"{bound:.4f}", *shares, f"{budget.restart:.2f}", f"{with_restart:.4f}"]
         )
     header = ["Workers", "Steps", "Bound", "Goodput", "Idle ranks", "Padding"]
-    header += ["Loader", "Checkpoints", "Harness"]
+    header += ["Loader", "Checkpoints", "Harness", "Outliers", "Goodput without them"]
     title = "Shares of each launch's time after its restart"
     print_table(title, [*header, "Restart, s", "Goodput with it"], rows)
     if (budget := compute_job_budget(logs)).least:

@@ -67,6 +67,11 @@ class LaunchLog:
         self.fragments = fragments[fragments[:, 0] < self.steps.stop]
 
     @property
+    def machine_indices(self) -> np.ndarray:
+        """The machine of each rank."""
+        return np.arange(self.launch.world_size) * len(self.machines) // self.launch.world_size
+
+    @property
     def is_finished(self) -> bool:
         """Whether the last step is that of the job's last epoch."""
         if not self.steps or not self.batches[0, -1, 2]:

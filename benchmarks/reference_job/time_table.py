@@ -32,7 +32,7 @@ def _describe_cpu(log: LaunchLog, start_time: float, stop_time: float) -> list[s
 
 def _describe_machines(log: LaunchLog, ranks: np.ndarray) -> str:
     """Name the machines that have most of `ranks`, with their shares."""
-    counts = Counter((ranks * len(log.machines) // log.launch.world_size).tolist())
+    counts = Counter(log.machine_indices[ranks].tolist())
     shares = (f"{index}: {count / len(ranks):.0%}" for index, count in counts.most_common(3))
     return f"{len(counts)} ({', '.join(shares)})"
 

@@ -95,7 +95,7 @@ def write_launch(directory, steps: list[list[list[int]]], first_step=0, job=JOB)
 def test_time_budget_accounts_for_the_whole_launch(tmp_path):
     log = write_launch(tmp_path / "0", [[[0, 1], [2]], [[3], [4, 5]]])
     budget = compute_time_budget(log)
-    expected = (0.75, 0, 0.25, WAIT_SECONDS, 0, WAKE_UP_SECONDS, RESTART_SECONDS, 1)
+    expected = (0.75, 0, 0.25, WAIT_SECONDS, 0, WAKE_UP_SECONDS, 0, RESTART_SECONDS, 1)
     assert budget == pytest.approx(expected)
     assert budget.total == pytest.approx(log.end_time - log.start_time)
 
@@ -103,7 +103,17 @@ def test_time_budget_accounts_for_the_whole_launch(tmp_path):
 def test_job_budget_omits_the_compute_of_discarded_steps_but_not_their_waits(tmp_path):
     first_log = write_launch(tmp_path / "0", [[[0, 1], [2]], [[3], [4, 5]]])
     second_log = write_launch(tmp_path / "1", [[[5], [3], [4]]], first_step=1)
-    expected = (1.5, 0, 0.25, 2 * WAIT_SECONDS, 0, 2 * WAKE_UP_SECONDS, 5 * RESTART_SECONDS, 1.75)
+    expected = (
+        1.5,
+        0,
+        0.25,
+        2 * WAIT_SECONDS,
+        0,
+        2 * WAKE_UP_SECONDS,
+        0,
+        5 * RESTART_SECONDS,
+        1.75,
+    )
     assert compute_job_budget([first_log, second_log]) == pytest.approx(expected)
     assert "1 repeated after a resume" in verify_job([first_log, second_log], POOL, [])
 
