@@ -117,13 +117,17 @@ class ExchangeStage:
     def _advance_steps(self) -> None:
         disable_wakeup_preemption()
         if offer := self._create_offer():
-            self._network.call_soon(lambda: self._get_exchange().offer_steps(offer))
+            self._network.call_soon(self._offer_steps, offer)
         while self._uncollated:
             if pending := self._uncollated[0]():
                 if not pending.has_items:
                     return
                 self._finish_batch(pending)
             self._uncollated.popleft()  # Only now may `add_step` have a later step collated.
+
+    def _offer_steps(self, offer: _Offer) -> None:
+        if not self._network.session.is_finished:  # The event loop may be closing.
+            self._get_exchange().offer_steps(offer)
 
     def _create_offer(self) -> _Offer:
         offer: _Offer = []
