@@ -1,9 +1,9 @@
-"""A step's cost and a resume's time for each way to run the GPT-2 tokenizer."""
+"""A step's cost and a resume's time with the GPT-2 tokenizer, and a row's CPU time, by callable."""
 
 import tempfile
 from functools import partial
 
-from benchmarks.harness.corpus import create_once
+from benchmarks.harness.corpus import Corpus, create_once
 from benchmarks.harness.processes import run_alternately
 from benchmarks.harness.report import format_range, print_table
 from benchmarks.harness.transforms import download_tokenizer
@@ -40,13 +40,33 @@ def compare_resumes(workspace: Workspace) -> None:
                 if workspace.is_selected(label := version.label_case(f"resume, {name}")):
                     key = (label, f"{gibibytes * workspace.scale:g}")
                     candidates[key] = partial(_measure_resume, workspace, version, arguments)
+    _print_trials(workspace, "From loading the tokenizer to the first batch", _HEADER, candidates)
+
+
+def compare_rows(workspace: Workspace) -> None:
+    corpus = Corpus(workspace.directory, int(200_000 * workspace.scale), 10, 500)
+    candidates = {
+        (label,): partial(
+            version.run_trial,
+            "trials.callables:measure_rows",
+            case | {"index_location": version.index_corpus(corpus, "jsonl")},
+        )
+        for name, case in _CASES.items()
+        for version in workspace.versions
+        if workspace.is_selected(label := version.label_case(f"rows, {name}"))
+    }
+    header = ["Case", "All processes", "Trainer"]
+    _print_trials(workspace, "CPU us a row with a cheap transform", header, candidates)
+
+
+def _print_trials(workspace: Workspace, title: str, header: list[str], candidates: dict) -> None:
     rows = [
-        [*key, *(format_range([r[name] for r in results]) for name in results[0])]
+        [*key, *(format_range([result[name] for result in results]) for name in results[0])]
         for key, results in run_alternately(candidates, workspace.repeat_count).items()
         if results
     ]
     if rows:
-        print_table("From loading the tokenizer to a resume's first batch", _HEADER, rows)
+        print_table(title, header, rows)
 
 
 def run_benchmark(workspace: Workspace) -> None:
@@ -55,3 +75,4 @@ def run_benchmark(workspace: Workspace) -> None:
     }
     compare_cases(workspace, cases)
     compare_resumes(workspace)
+    compare_rows(workspace)

@@ -1,4 +1,4 @@
-"""Resumes a packed job in a process that has imported PyTorch, as a trainer has."""
+"""Resumes a packed job in a process that has imported PyTorch, and reads with a cheap transform."""
 
 import time
 from importlib import import_module
@@ -36,6 +36,28 @@ def save_checkpoint(**arguments) -> None:
         loader.save_checkpoint(after_batch=batch).result()
     token_ids = [sequence.token_ids for sequence in next_batch.rows]
     np.save(Path(arguments["checkpoint_location"], _EXPECTED_NAME), token_ids)
+
+
+def create_cheap_transform():
+    return lambda row: {"length": len(row["text"]), "ids": np.arange(128, dtype=np.int32)}
+
+
+def measure_rows(
+    index_location: str, is_factory: bool = False, process_count: int | None = None
+) -> dict:
+    factory = TransformFactory(create_cheap_transform)
+    with Loader(
+        index_location,
+        global_batch_size=256,
+        transform=factory if is_factory else factory.create_transform(),
+        options=LoaderOptions(transform=TransformOptions(process_count=process_count)),
+    ) as loader:
+        next(loader)
+        start_seconds, start_trainer_seconds = _sum_cpu_seconds(), time.process_time()
+        row_count = sum(row["ids"][-1] == 127 for batch in loader for row in batch.rows)
+        seconds = _sum_cpu_seconds() - start_seconds, time.process_time() - start_trainer_seconds
+        check_answer(row_count + 256 == loader.get_metrics().row_count, "each row's result")
+    return {"all": seconds[0] / row_count * 1e6, "trainer": seconds[1] / row_count * 1e6}
 
 
 def _sum_cpu_seconds() -> float:

@@ -35,7 +35,7 @@ def mode(request):
 def list_bad_ids(arguments, transform, world_size=1, **options):
     job, options = TransformJob(arguments), LoaderOptions(transform=TransformOptions(**options))
     workers = [{"transform": transform, "options": options}] * world_size
-    row_ids = job.run_workers(workers, global_batch_size=200)
+    row_ids = job.run_workers(workers, global_batch_size=200, bad_row_errors=[RecursionError])
     bad_ids = [row_id for row_id, _ in job.list_failures()]
     assert sorted(row_ids + bad_ids) == GOOD_IDS
     return bad_ids

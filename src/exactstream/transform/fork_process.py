@@ -8,6 +8,7 @@ import os
 import socket
 import sys
 import threading
+from collections.abc import Callable
 from contextlib import closing, suppress
 from functools import partial
 from types import SimpleNamespace
@@ -21,8 +22,8 @@ from exactstream.transform.call_monitor import FORK_REMEDY
 from exactstream.transform.caller import TransformCaller
 from exactstream.transform.pool_process import TransformService
 
-# The frames of a thread up to `_measure_free_depth`, if that thread started at `_serve_pipelines`.
-_THREAD_STACK_DEPTH = 5
+# With these frames up to `_serve_pipelines`, `TransformCaller.transform_rows` has its usual depth.
+_OUTER_FRAME_COUNT = 6
 
 
 class TransformFork(ForkedProcess):
@@ -44,10 +45,7 @@ def _run_fork(caller: TransformCaller, options: TransformOptions, link: Link) ->
     pillow_setup_hooks.clear()
     serve = partial(_serve_pipelines, TransformService(caller, FORK_REMEDY), link)
     if (options.process_count or 0) > 1:
-        # The trainer's frames must not decide which rows reach the recursion limit.
-        used_depth = sys.getrecursionlimit() - _measure_free_depth()
-        sys.setrecursionlimit(sys.getrecursionlimit() + used_depth - _THREAD_STACK_DEPTH)
-        contextvars.Context().run(serve)
+        contextvars.Context().run(_call_without_outer_frames, serve)
     else:
         # A new thread has none of the trainer's thread-local state, such as its OpenMP threads,
         # which no longer exist, or PyTorch's default device.
@@ -76,6 +74,13 @@ def _prepare_libraries(options: TransformOptions) -> None:
     if hasattr(torch, "default_generator"):
         torch.set_num_threads(1)
         torch.default_generator.seed()
+
+
+def _call_without_outer_frames(function: Callable[[], None]) -> None:
+    """Keep the trainer's frames from deciding which rows reach the recursion limit."""
+    used_depth = sys.getrecursionlimit() - _measure_free_depth()
+    sys.setrecursionlimit(sys.getrecursionlimit() + used_depth - _OUTER_FRAME_COUNT)
+    function()
 
 
 def _measure_free_depth() -> int:

@@ -114,7 +114,7 @@ class _ResultPickler(pickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
         value_type = type(value)
         if value_type is np.ndarray:
-            return NotImplemented
+            return _reduce_array(value)
         if issubclass(value_type, type):
             if _has_global_name(value):
                 return NotImplemented
@@ -171,6 +171,14 @@ def _reduce_tensor(value: Any) -> Any:
         with suppress(RuntimeError):  # It has no single storage.
             if value.untyped_storage().nbytes() > value.nbytes:
                 return value.clone().__reduce_ex__(5)
+    return NotImplemented
+
+
+def _reduce_array(value: Any) -> Any:
+    """NumPy's own pickle of a small array takes longer to load, because it creates a dtype."""
+    dtype = value.dtype
+    if dtype.isbuiltin == 1 and dtype.kind in "biufc" and value.flags.c_contiguous:
+        return np.ndarray, (value.shape, dtype.char, pickle.PickleBuffer(value))
     return NotImplemented
 
 
