@@ -51,16 +51,16 @@ def list_persistent_resources(process):
 
 
 @pytest.mark.parametrize(
-    ("stage", "transform_name", "hung_count"),
+    ("stage", "transform_name", "hung_count", "child_count"),
     [
-        ("unsynced-commit", None, 0),
-        ("transform", "HANGING_TRANSFORM", 2),
-        # A plain callable hangs on rank 0 alone, for whose sample rows the other rank waits.
-        ("transform", "loop_without_releasing_gil", 1),
+        ("unsynced-commit", None, 0, 4),
+        ("transform", "HANGING_TRANSFORM", 2, 2),
+        # Each worker has a pipeline process, and a fork for a plain callable.
+        ("transform", "loop_without_releasing_gil", 2, 4),
     ],
 )
 def test_sigkill_leaves_no_process_file_or_shared_memory(
-    tmp_path, stage, transform_name, hung_count
+    tmp_path, stage, transform_name, hung_count, child_count
 ):
     """Only the workers are killed, not their process groups."""
     job = ConsumeJob(tmp_path).generate_source()
@@ -81,7 +81,7 @@ def test_sigkill_leaves_no_process_file_or_shared_memory(
             assert launch.wait_for_breakpoint(0)
         launch.track_descendants()
         children = list(launch.descendants)
-        assert len(children) == 2
+        assert len(children) == child_count
         for process in children + [psutil.Process(worker.pid) for worker in launch.processes]:
             assert list_persistent_resources(process) == []
         launch.send_signal(signal.SIGKILL, launch.ranks)

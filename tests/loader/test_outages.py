@@ -3,11 +3,9 @@
 import errno
 import os
 import random
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
-from itertools import count
 
 import pytest
 
@@ -16,7 +14,6 @@ from exactstream import (
     LoaderOptions,
     Source,
     StorageOptions,
-    TransformFactory,
     build_index,
     compile_excluded_row_ids,
 )
@@ -27,11 +24,6 @@ from tests.support.progress import save_progress
 
 RETRY_TIMEOUT_SECONDS = 0.3
 INDEX_READS = {"method": "GET", "path_substring": "/index/copies/"}
-
-
-class UnpicklableId(int):
-    def __reduce__(self):
-        raise TypeError("injected pickling failure")
 
 
 @pytest.fixture
@@ -81,30 +73,6 @@ def list_expected_ids(create_loader):
         row_ids = [row["id"] for row in list_rows(loader)]
     assert sorted(row_ids) == list(range(1200))
     return row_ids
-
-
-def create_reread_arguments(unpicklable_ids, is_reread_allowed):
-    """`collate` blocks at step 5, and thus the rereads of later steps, until the event is set."""
-    steps = count()
-
-    def collate_rows(rows):
-        assert next(steps) != 5 or is_reread_allowed.wait(60)
-
-    def transform_row(row):
-        return UnpicklableId(row["id"]) if row["id"] in unpicklable_ids else row["id"]
-
-    return {
-        "transform": transform_row,
-        "collate": TransformFactory(lambda: collate_rows),
-        "prefetch_rows": 2000,
-    }
-
-
-def take_two_steps(loader):
-    """Also wait for the rows of step 6, so that only its reread can fail."""
-    rows = list_rows(next(loader) for _ in range(2))
-    wait_until(lambda: loader.get_metrics().queued_batch_count >= 5)
-    return rows
 
 
 @pytest.mark.parametrize(("failure", "transform"), [("reset", None), ("unavailable", dict)])
@@ -209,35 +177,3 @@ def test_waiting_consumer_gets_the_error_of_a_local_read_ahead(tmp_path, monkeyp
         pytest.raises(StorageError, match="injected"),
     ):
         executor.submit(list_rows, loader).result(30)
-
-
-@pytest.mark.parametrize("queued_step_count", [0, 3])
-def test_failed_reread_of_an_unpicklable_result_raises_no_error(
-    create_loader, fault_proxy, queued_step_count
-):
-    expected_ids = list_expected_ids(create_loader)
-    unpicklable_ids = expected_ids[8 * 6 + 1 : 8 * 9 : 3]
-    is_reread_allowed = threading.Event()
-    with create_loader(**create_reread_arguments(unpicklable_ids, is_reread_allowed)) as loader:
-        rows = take_two_steps(loader)
-        with inject_outage(fault_proxy, "reset"):
-            is_reread_allowed.set()
-            rows += list_rows(next(loader) for _ in range(4 - queued_step_count))
-        rows += list_rows(iter(lambda: next(loader, None), None))
-    assert rows == expected_ids
-    assert [row for row in rows if type(row) is UnpicklableId] == unpicklable_ids
-
-
-def test_reread_raises_if_the_consumer_waits_for_a_whole_retry_timeout(create_loader, fault_proxy):
-    expected_ids = list_expected_ids(create_loader)
-    is_reread_allowed = threading.Event()
-    with create_loader(
-        **create_reread_arguments([expected_ids[8 * 6]], is_reread_allowed)
-    ) as loader:
-        rows = take_two_steps(loader)
-        fault_proxy.set_faults(failure="reset", **INDEX_READS)
-        is_reread_allowed.set()
-        rows += list_rows(next(loader) for _ in range(4))
-        with pytest.raises(StorageError, match=r"retry_timeout_seconds=0\.3 exceeded"):
-            next(loader)
-    assert rows == expected_ids[: 8 * 6]

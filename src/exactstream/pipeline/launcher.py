@@ -61,7 +61,10 @@ class PipelineLauncher:
         options: LoaderOptions,
         replica_index: int,
         replica_count: int,
+        *,
+        has_remote_source: bool,
     ) -> None:
+        self._has_remote_source = has_remote_source
         self.pool: TransformPool | None = None
         self._options = options
         self._context = read_process_context()  # A later pipeline process must get the same.
@@ -195,6 +198,8 @@ class PipelineLauncher:
     def _send_transform(self, handle: PipelineHandle) -> None:
         link, options = handle.link, self._options.transform
         link.send_message("set_pillow_settings", self._pillow_settings)
+        if self._has_remote_source:
+            link.send_message("prepare_remote_reads")
         for fork in self._forks:
             with fork.open_connection() as connection:
                 link.send_message("add_fork", files=[connection])

@@ -36,6 +36,7 @@ from exactstream.pipeline.settings import PipelineSettings
 from exactstream.pipeline.step_queue import PipelineStatus, PrefetchedStep, ResumeBlocks
 from exactstream.reading.statistics import sum_statistics
 from exactstream.storage import StorageOptions
+from exactstream.storage.locations import import_store_client
 from exactstream.threads import DaemonThreadPool
 from exactstream.transform.call_monitor import CallTable
 from exactstream.transform.pillow_settings import PillowSettings, apply_pillow_settings
@@ -130,6 +131,10 @@ class _PipelineServer:
         self._pillow_settings = settings
         pillow_setup_hooks.append(partial(apply_pillow_settings, settings))
 
+    def prepare_remote_reads(self) -> None:
+        """Precedes `load_transform`, whose thread may also import the stores' client."""
+        import_store_client()
+
     def add_fork(self, descriptor: int) -> None:
         link, trainer_link = Link(socket.socket(fileno=descriptor)), self._trainers[0].link
         fork_index = len(self._unused_forks)
@@ -141,10 +146,6 @@ class _PipelineServer:
 
     def load_transform(self, pickled_caller: bytes, options: TransformOptions) -> None:
         """Without `pickled_caller`, the forks run the transform."""
-        # This thread and the transform's may both import obstore. One that imports its native
-        # submodules while the other initializes it gets an empty namespace package instead.
-        import obstore  # noqa: F401
-
         transform: bytes | Callable[[], TransformProcess] = pickled_caller
         if not pickled_caller:
             transform = self._unused_forks.popleft

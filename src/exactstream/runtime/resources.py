@@ -62,7 +62,13 @@ class LoaderResources:
             self._coordinator = start_coordinator_process(topology.worker, topology.worker_count)
             cleanup.callback(self._close_unused_coordinator)
             self.launcher = PipelineLauncher(
-                caller, options, topology.replica_index, topology.replica_count
+                caller,
+                options,
+                topology.replica_index,
+                topology.replica_count,
+                has_remote_source=any(
+                    "://" in f"{s.index_location} {s.data_location}" for s in sources.values()
+                ),
             )
             cleanup.callback(self.launcher.close)
             indexes = configuration.open_sources(sources, options, topology)

@@ -20,9 +20,18 @@ def open_store(location: Location, options: StorageOptions | None = None) -> Sto
     if scheme.lower() == "file":
         return PosixStore(_normalize_path(_parse_file_url(remainder)), options)
 
+    import_store_client()
     from exactstream.storage.remote import RemoteStore
 
     return RemoteStore(text, options)
+
+
+def import_store_client() -> None:
+    """Import obstore, or wait for the thread that does.
+
+    An import of `obstore.exceptions` does not wait, and then finds an empty namespace package.
+    """
+    import obstore  # noqa: F401
 
 
 def _normalize_path(path: str) -> str:
