@@ -67,9 +67,52 @@ def change_content(sample):
         sample.item.value += "0"
 
 
-@register_alteration("split_owner", "round_order")
+@register_alteration("slot", "round_order")
 def change_split(sample):
     sample.item.split_id += 1
+
+
+@register_alteration("slot")
+def repeat_slot_of_earlier_step(sample):
+    sample.next_batch.items[0].slot = sample.item.slot
+
+
+@register_alteration("batch_order")
+def reverse_batch(sample):
+    sample.batch.items.reverse()
+
+
+@register_alteration("needless_move", "assignment")
+def swap_batches_of_ranks(sample):
+    add_replay(sample)
+    other_batch = sample.run.workers[1].batches[1]
+    sample.batch.items, other_batch.items = other_batch.items, sample.batch.items
+
+
+@register_alteration("needless_move", "assignment")
+def give_other_batch_in_partial_step(sample):
+    replay_log = add_replay(sample)
+    batch = records.select_records([replay_log], records.Received)[1]
+    batch.items = sample.run.workers[1].batches[1].items
+
+
+@register_alteration("equal_batches", "assignment")
+def remove_row_of_partial_step(sample):
+    records.select_records([add_replay(sample)], records.Received)[1].items.pop()
+
+
+@register_alteration("step_equality")
+def give_later_row_in_partial_step(sample):
+    batch = records.select_records([add_replay(sample)], records.Received)[1]
+    batch.items[-1] = sample.next_batch.items[-1]
+
+
+def add_replay(sample):
+    """Add a read-only copy of the last run, in which only rank 0 received batches."""
+    log = copy.deepcopy(sample.worker.log)
+    log[0].launch_name, log[0].read_only = "replay", True
+    sample.logs.append(log)
+    return log
 
 
 @register_alteration("drop_last")

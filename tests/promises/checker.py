@@ -212,6 +212,7 @@ CHECKS = (
     row_checks.check_step_sizes,
     row_checks.check_replicas,
     row_checks.check_step_equality,
+    row_checks.check_assignments,
     row_checks.check_exactly_once,
     check_step_numbers,
     check_commits,

@@ -119,6 +119,7 @@ def describe_batch(batch):
     sources = map(get_source_name, batch.source_names)
     values = map(describe_row, batch.rows)
     columns = (batch.split_ids, sources, batch.source_epochs, batch.row_ids, values)
+    columns += (batch.slots, batch.fragment_indices)
     return records.Received(
         batch.step,
         batch.epoch,

@@ -22,6 +22,7 @@ import pyarrow.parquet as pq
 import zstandard
 
 import exactstream
+from exactstream.errors import BadRowError
 
 SEPARATOR_TOKEN_ID = 0  # In no row.
 EXTENSIONS = ("jsonl", "JSONL", "json.gz", "jsonl.zst", "parquet", "parquet", "arrow")
@@ -114,6 +115,8 @@ def reverse_tokens(row):
 
 
 def encode_text(row):
+    if row["text"] is None:
+        raise BadRowError("the text is null")
     return np.frombuffer(row["text"].encode()[:900], np.uint8).astype(np.int64)[::2] + 1
 
 

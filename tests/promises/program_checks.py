@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from itertools import combinations
 
 from tests.promises import corpus
+from tests.promises.assignment_checks import AssignmentChecker, check_slots, sort_items
 from tests.promises.row_checks import get_next_token_id, has_expected_content, list_token_ranges
 
 
@@ -21,8 +22,7 @@ def get_split_count(first_arguments):
 
 
 def list_items(step):
-    items = (item for batch in step.batches for item in batch.items)
-    return sorted(items, key=lambda item: item.split_id)
+    return sort_items(step.batches)
 
 
 def check_step(step, number, split_count):
@@ -32,8 +32,7 @@ def check_step(step, number, split_count):
         yield "batch_fields", f"step {number}"
     if not (1 if step.batches[0].is_last_in_epoch else size) <= sum(sizes) <= size:
         yield "step_size", f"step {number}: expected {size}, got {sizes}"
-    if sum(sizes) == size and math.gcd(size, split_count) % len(sizes) == 0 and len(set(sizes)) > 1:
-        yield "equal_batches", f"step {number}: {sizes}"
+    yield from check_slots(list_items(step), split_count)
     for item in list_items(step):
         if not has_expected_content(item, arguments.sequence_length):
             yield "content", f"step {number}: {item}"
@@ -176,7 +175,16 @@ def check_subset_sizes(recording):
             yield "subset_size", f"subset={source.subset} of {name} lacks {missing_count:.0f} rows"
 
 
+def check_assignments(recording):
+    checker = AssignmentChecker()
+    steps = {id(step): step for lineage in recording.lineages for step in lineage}
+    for step in steps.values():
+        for name, text in checker.check_step(dict(enumerate(step.batches)), len(step.batches)):
+            yield name, f"step {step.batches[0].step}: {text}"
+
+
 def check_recording(recording):
+    yield from check_assignments(recording)
     yield from check_subset_sizes(recording)
     for lineage in filter(None, recording.lineages):
         yield from check_lineage(recording, lineage)

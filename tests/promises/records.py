@@ -87,6 +87,8 @@ class Item(Struct, array_like=True):
     epoch: int
     row_id: int
     value: str | TokenSequence
+    slot: int
+    fragment_index: int
 
 
 class Record(Struct, tag=True, kw_only=True):

@@ -5,6 +5,12 @@ from collections import Counter, defaultdict
 from itertools import count, pairwise, takewhile
 
 from tests.promises import corpus
+from tests.promises.assignment_checks import (
+    AssignmentChecker,
+    check_slots,
+    get_item_key,
+    sort_items,
+)
 from tests.promises.history import list_applicable_rollbacks
 
 
@@ -49,8 +55,6 @@ def check_items(history):
                     yield "bad_row_delivered", f"{context}: {item}"
                 elif not has_expected_content(item):
                     yield "content", f"{context}: {item}"
-                if item.split_id % worker.start.world_size != worker.start.rank:
-                    yield "split_owner", f"{context}: split {item.split_id}"
 
 
 def check_step_sizes(history):
@@ -68,9 +72,6 @@ def check_step_sizes(history):
             minimum = 1 if batches[0].is_last_in_epoch and not history.job.drop_last else maximum
             if not minimum <= sum(sizes) <= maximum:
                 yield "step_size", f"{run}, step {step}: {sum(sizes)} rows"
-            is_divisible = math.gcd(maximum, history.job.split_count) % len(sizes) == 0
-            if is_divisible and sum(sizes) == maximum and min(sizes) != max(sizes):
-                yield "equal_batches", f"{run}, step {step}: {sizes}"
 
 
 def check_replicas(history):
@@ -82,17 +83,40 @@ def check_replicas(history):
 
 
 def check_step_equality(history):
-    """Compare each split's share of each step, including steps that only some ranks received."""
-    first_results = {}
+    """Compare the items of each step, including steps that only some ranks received."""
+    first_items, first_keys = {}, {}
     for run in (*history.reference_runs, *history.runs):
         for step, batches in run.batches.items():
+            step_key, items = (run.settings_changes, step), sort_items(batches.values())
+            for item in items:
+                if item != first_items.setdefault((step_key, get_item_key(item)), item):
+                    yield "step_equality", f"{run}, step {step}: {item}"
+            if step in run.complete_steps:
+                item_keys = list(map(get_item_key, items))
+                if item_keys != first_keys.setdefault(step_key, item_keys):
+                    yield "step_equality", f"{run}, step {step}: {item_keys}"
+    for step_key, item_key in first_items:
+        if step_key in first_keys and item_key not in first_keys[step_key]:
+            yield "step_equality", f"step {step_key[1]} has {item_key} in only some runs"
+
+
+def check_assignments(history):
+    """A step that only some ranks received has the items that any comparable run got."""
+    checker = AssignmentChecker()
+    for run in (*history.reference_runs, *history.runs):
+        world_size = run.start.world_size
+        for step, batches in run.batches.items():
+            violations = list(check_slots(sort_items(batches.values()), history.job.split_count))
+            if complete_batches := history.find_batches(run, step):
+                violations += checker.check_step(batches, world_size, sort_items(complete_batches))
+                yield from ((name, f"{run}, step {step}: {text}") for name, text in violations)
+                continue
             for rank, batch in batches.items():
-                for split_id in range(rank, history.job.split_count, run.start.world_size):
-                    items = [item for item in batch.items if item.split_id == split_id]
-                    key = (run.settings_changes, step, split_id)
-                    other_run, expected = first_results.setdefault(key, (run, items))
-                    if items != expected:
-                        yield "step_equality", f"{run}, {other_run}: step {step}, split {split_id}"
+                step_key = (run.settings_changes, step)
+                violations += checker.compare_batch(step_key, world_size, rank, batch)
+                if abs(len(batch.items) - batch.global_row_count / world_size) >= 1:
+                    violations.append(("equal_batches", f"rank {rank} has {len(batch.items)}"))
+            yield from ((name, f"{run}, step {step}: {text}") for name, text in violations)
 
 
 class DeliveryTally:
@@ -104,6 +128,7 @@ class DeliveryTally:
         self.finished_row_ids = defaultdict(set)
         self.split_sequences = defaultdict(list)
         self.padded_epochs = set()
+        self.last_slot = -1
         self.has_unknown_steps = False  # A skipped step that no comparable run delivered.
 
     def add_item(self, item):
@@ -134,7 +159,10 @@ class DeliveryTally:
             yield "gap", f"epoch {epoch} of {source} lacks {len(missing)} rows: {min(missing)}, ..."
 
     def add_step(self, batches, global_batch_size, is_skipped):
-        items = [item for batch in batches for item in batch.items]
+        items = sort_items(batches)
+        if items and items[0].slot <= self.last_slot:
+            yield "slot", f"slot {items[0].slot} follows slot {self.last_slot}"
+        self.last_slot = items[-1].slot if items else self.last_slot
         new_epochs = {(item.source, item.epoch) for item in items} - self.offsets.keys()
         for key in {(item.source, item.epoch) for item in items} & self.padded_epochs:
             yield "padding", f"{key} continued after the step of its padded sequence"

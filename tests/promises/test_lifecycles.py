@@ -62,6 +62,8 @@ def alter_launch(job, logs, violation_name):
             items[1] = item
         case "step_numbers":
             logs[0].remove(batches[1])
+        case "batch_order":
+            items.reverse()
         case "content":
             rows[item.row_id] = rows[item.row_id - 1]
         case "bad_row_delivered":
@@ -84,7 +86,7 @@ def alter_launch(job, logs, violation_name):
     [
         *("gap", "duplicate", "step_size", "step_equality", "step_numbers", "content", "resume"),
         *("bad_row_delivered", "unselected_row_delivered", "excluded_row_delivered"),
-        *("skipped_row_delivered", "paused_source"),
+        *("skipped_row_delivered", "paused_source", "batch_order"),
     ],
 )
 def test_altered_launch_violates_the_promises(recording, violation_name):

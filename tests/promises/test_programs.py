@@ -7,6 +7,7 @@ import pytest
 
 import exactstream
 from tests.promises import client, corpus
+from tests.promises.assignment_checks import sort_items
 from tests.promises.file_variations import check_random_files, check_random_token_files
 from tests.promises.program_checks import check_recording
 from tests.promises.programs import Arguments, Program, SourceArguments
@@ -48,6 +49,16 @@ def alter_recording(recording, violation_name):
             step.batches.append(copy.deepcopy(step.batches[0]))
             step.batches[-1].items = [entry for batch in step.batches[:-1] for entry in batch.items]
             step.batches[1:-1], items[:] = [], []
+        case "needless_move" | "assignment":
+            halves = [copy.deepcopy(step.batches[0]) for _ in range(2)]
+            for rank, batch in enumerate(halves):
+                batch.items = [i for i in sort_items(step.batches) if i.split_id % 2 == rank]
+            recording.lineages.insert(0, [replace(step, batches=halves)])
+            step.batches = halves[::-1]
+        case "batch_order":
+            items.reverse()
+        case "slot":
+            item.slot += 1
         case "content":
             item.value.token_ids[0] += 1
         case "next_token":
@@ -75,6 +86,7 @@ def alter_recording(recording, violation_name):
         *("gap", "duplicate", "step_size", "batch_fields", "step_equality", "equal_batches"),
         *("content", "padding", "paused_source", "bad_row_list", "subset_size"),
         *("split_document", "excluded_row_delivered", "unselected_row_delivered", "next_token"),
+        *("needless_move", "assignment", "batch_order", "slot"),
     ],
 )
 def test_altered_recording_violates_the_promises(recording, violation_name):

@@ -30,6 +30,8 @@ def alter_branch(branch, bad_rows, violation_name):
             step.items[1] = step.items[0]
         case "step_numbers" | "skipped_row_delivered":
             branch.skips[1] = step
+        case "batch_order":
+            branch.launch_batches[0][0].items.reverse()
         case "content":
             step.items[0].value.token_ids[0] += 1
         case "next_token":
@@ -52,7 +54,7 @@ def alter_branch(branch, bad_rows, violation_name):
     [
         *("gap", "duplicate", "step_size", "step_equality", "step_numbers", "content", "labels"),
         *("skipped_row_delivered", "next_token", "batch_fields", "drop_last", "bad_row_list"),
-        "bad_row_delivered",
+        *("bad_row_delivered", "batch_order"),
     ],
 )
 def test_altered_launch_violates_the_promises(tmp_path, violation_name):

@@ -7,6 +7,7 @@ from functools import partial
 import exactstream
 from exactstream.errors import ConfigurationError
 from tests.promises import corpus, records
+from tests.promises.assignment_checks import AssignmentChecker, sort_items
 from tests.promises.lifecycles.checks import Branch, Checker, Settings, Step, check_step_equality
 from tests.promises.lifecycles.data import SUBSETS, Dataset
 from tests.promises.lifecycles.worker import WorkerArguments
@@ -32,6 +33,7 @@ class Job:
             "split_count": choose([None, 5, 12, 24]),
         }
         self.checker = Checker(self.dataset, self.has_transform)
+        self.assignment_checker = AssignmentChecker()
         self.branch = Branch({}, {})
         self.saved_branches, self.saved_steps = {None: self.branch}, {None: 0}
         self.acknowledged_id = self.required_id = None
@@ -89,13 +91,14 @@ class Job:
                 if first.items != batch.items:
                     self.violations.append(("replica", f"step {batch.step}"))
         for number, batches in sorted(batches_by_step.items()):
-            items = [item for batch in batches.values() for item in batch.items]
+            items = sort_items(batches.values())
             is_last = all(batch.is_last_in_epoch for batch in batches.values())
-            step = Step(self.settings, skips, sorted(items, key=lambda i: i.split_id), is_last)
+            step = Step(self.settings, skips, items, is_last)
             self.violations += self.checker.check_items(number, step)
             self.counts["items"] += len(items)
             if len(batches) * replica_count == len(logs):
                 steps[number] = step
+                self.violations += self.assignment_checker.check_step(batches, len(batches))
         return steps
 
     def add_checkpoint(self, checkpoint):

@@ -32,9 +32,8 @@ class WorkerArguments(msgspec.Struct):
     failing_process_index: int | None = None
 
 
-class UnpicklableDigest(str):
-    def __reduce__(self):
-        raise TypeError("injected pickling failure")
+class UnencodableDigest(str):
+    """Only pickle can copy it, so a rank to which its row moves transforms that row again."""
 
 
 def keep_row(modulus, row):
@@ -46,14 +45,14 @@ def digest_row(row):
     return corpus.digest_row(row) if "text" in row else str(list(map(int, row["token_ids"])))
 
 
-def create_transform(is_packed, has_unpicklable_results, is_batched):
+def create_transform(is_packed, has_unencodable_results, is_batched):
     def transform_row(row):
         if row.get("is_rejected"):
             raise ValueError("rejected")
         if is_packed:
             return corpus.tokenize_row(row) if "text" in row else row["token_ids"]
-        is_unpicklable = has_unpicklable_results and not keep_row(97, row)
-        return UnpicklableDigest(digest_row(row)) if is_unpicklable else digest_row(row)
+        is_unencodable = has_unencodable_results and not keep_row(7, row)
+        return UnencodableDigest(digest_row(row)) if is_unencodable else digest_row(row)
 
     return (lambda rows: list(map(transform_row, rows))) if is_batched else transform_row
 
@@ -74,8 +73,8 @@ def create_loader(arguments, process_index, process_count):
     packing, keywords = arguments.packing_keywords, arguments.loader_keywords
     if isinstance(sizes := keywords["global_batch_size"], dict):  # JSON keys are strings.
         keywords["global_batch_size"] = {int(step): size for step, size in sizes.items()}
-    has_unpicklable_results = choose([False, True])
-    flags = (bool(packing), has_unpicklable_results, "batch_size" in pool)
+    has_unencodable_results = choose([False, True])
+    flags = (bool(packing), has_unencodable_results, "batch_size" in pool)
     transform = wrap_function(create_transform, *flags)
     return exactstream.Loader(
         sources if len(sources) > 1 else sources["default"],

@@ -6,6 +6,7 @@ from collections import Counter
 
 import exactstream
 from tests.promises import corpus
+from tests.promises.assignment_checks import AssignmentChecker
 from tests.promises.schedules import checks
 from tests.promises.schedules.launch import VERSIONS, Arguments, Branch, run_launch
 
@@ -45,7 +46,7 @@ class Job:
         length = choose([None, None, *SEQUENCE_LENGTHS])
         self.arguments = Arguments(schedules, length, VERSIONS[0])
         self.parent = self.branch = Branch({}, {}, [])
-        self.saved_branches = {}
+        self.saved_branches, self.assignment_checker = {}, AssignmentChecker()
 
     def add_source(self, name):
         generator, rows = self.generator, self.rows.setdefault(name, [])
@@ -87,6 +88,8 @@ class Job:
         start = self.parent.next_number
         yield from checks.check_steps(self, branch, start)
         yield from checks.check_rows(self, branch, bad_rows)
+        for batches in branch.launch_batches:
+            yield from self.assignment_checker.check_step(dict(enumerate(batches)), len(batches))
         if self.branch.steps:
             yield from checks.check_step_equality(self, self.branch, branch, start)
 

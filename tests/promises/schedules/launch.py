@@ -48,6 +48,7 @@ class Branch(NamedTuple):
     next_number: int = 0
     checkpoint_ids: tuple = ()
     runs: tuple = ()  # The first step, arguments and skips of each, even if it had no step.
+    launch_batches: tuple = ()  # Of a finished launch: for each step, the batch of each rank.
 
 
 def tokenize_row(version, row):
@@ -139,7 +140,9 @@ def run_launch(job, parent, world_size, saved_numbers):
         pairs = [
             pair for batch, labels in batches for pair in zip(batch.items, labels, strict=True)
         ]
-        items, labels = map(list, zip(*sorted(pairs, key=lambda p: p[0].split_id), strict=True))
+        items, labels = map(list, zip(*sorted(pairs, key=lambda p: p[0].slot), strict=True))
+        for index, item in enumerate(items):  # A new schedule entry shifts the later slot numbers.
+            item.slot = index
         ((number, is_last),) = {(batch.step, batch.is_last_in_epoch) for batch, _ in batches}
         assert number not in steps, f"step {number} was consumed"
         steps[number] = Step(job.arguments, parent.skips, items, labels, is_last)
@@ -153,4 +156,5 @@ def run_launch(job, parent, world_size, saved_numbers):
         branches[checkpoint and ids[-1]] = Branch(
             earlier_steps, parent.skips, dropped, stop, ids, runs
         )
-    return branches
+    launch_batches = tuple([batch for batch, _ in step] for step in zip(*batch_lists, strict=True))
+    return branches | {None: branches[None]._replace(launch_batches=launch_batches)}

@@ -1,0 +1,54 @@
+"""Checks of which rank gets which item. Each yields `(violation name, description)` pairs."""
+
+
+def get_item_key(item):
+    return item.slot, item.fragment_index
+
+
+def sort_items(batches):
+    """Return the items of all `batches` in the job's order."""
+    return sorted((item for batch in batches for item in batch.items), key=get_item_key)
+
+
+def check_slots(items, split_count):
+    """A slot is one split's turn in a round, and holds one item."""
+    if len(set(map(get_item_key, items))) < len(items):
+        yield "slot", f"repeated slots in {list(map(get_item_key, items))}"
+    for item in items:
+        if item.slot % split_count != item.split_id:
+            yield "slot", f"slot {item.slot} is not a turn of split {item.split_id}"
+
+
+def check_default_batch(batch, rank, world_size, step_items):
+    """Where the owners' counts are even, split s stays on rank `s % world_size`."""
+    if batch.items != sort_items([batch]):
+        yield "batch_order", f"rank {rank} has slots {[item.slot for item in batch.items]}"
+    owned = [[i for i in step_items if i.split_id % world_size == r] for r in range(world_size)]
+    if max(map(len, owned)) - min(map(len, owned)) <= 1 and batch.items != owned[rank]:
+        yield "needless_move", f"rank {rank} has splits {[i.split_id for i in batch.items]}"
+
+
+class AssignmentChecker:
+    """Remembers each rank's batch by the arguments of which it must be a function."""
+
+    def __init__(self):
+        self.first_batches = {}
+        self.comparison_count = 0
+
+    def check_step(self, batches_by_rank, world_size, step_items=None):
+        """`step_items` is needed if `batches_by_rank` lacks a rank."""
+        if step_items is None:
+            step_items = sort_items(batches_by_rank.values())
+        min_count, max_count = len(step_items) // world_size, -(-len(step_items) // world_size)
+        step_key = repr(step_items)
+        for rank, batch in batches_by_rank.items():
+            if not min_count <= len(batch.items) <= max_count:
+                yield "equal_batches", f"rank {rank} has {len(batch.items)} of {len(step_items)}"
+            yield from check_default_batch(batch, rank, world_size, step_items)
+            yield from self.compare_batch(step_key, world_size, rank, batch)
+
+    def compare_batch(self, step_key, world_size, rank, batch):
+        key, item_keys = (step_key, world_size, rank), list(map(get_item_key, batch.items))
+        self.comparison_count += key in self.first_batches
+        if item_keys != (expected := self.first_batches.setdefault(key, item_keys)):
+            yield "assignment", f"rank {rank} of {world_size}: expected {expected}, got {item_keys}"
