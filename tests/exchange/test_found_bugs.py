@@ -1,0 +1,139 @@
+"""Cases that an independent check of the exchange has found. An open bug has a strict xfail."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
+
+import numpy as np
+import pytest
+
+from exactstream import BalanceOptions, Loader, LoaderOptions, Source, TimeoutOptions
+from exactstream.errors import CoordinationError, ExactStreamError
+from tests.support.balanced_jobs import check_steps, read_reference_steps
+from tests.support.loader_jobs import create_corpus, run_ranks
+
+SHORT_TIMEOUT = LoaderOptions(timeouts=TimeoutOptions(peer_seconds=5))
+
+
+def mark_known_issue(reason, raises=AssertionError):
+    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
+
+
+@pytest.fixture
+def arguments(arguments):
+    """Rank 0 owns the only split, so rows move in every step without `balance`."""
+    return arguments | {"split_count": 1}
+
+
+@pytest.fixture
+def uneven_arguments(tmp_path):
+    """At 3 workers, step 3 is the first whose rows move."""
+    return {
+        "index_location": create_corpus(tmp_path, 6000),
+        "global_batch_size": 20,
+        "split_count": 64,
+        "checkpoint_location": tmp_path / "checkpoints",
+        "options": SHORT_TIMEOUT,
+    }
+
+
+@mark_known_issue("a moved row loses the identity of its parts")
+def test_moved_row_keeps_an_array_that_two_fields_share(arguments):
+    def transform_row(row):
+        token_ids = np.arange(4) + row["id"]
+        return {"input_ids": token_ids, "labels": token_ids}
+
+    def mask_prompts(loader):
+        for row in (batch := next(loader)).rows:
+            row["labels"][:2] = -100
+        return [batch]
+
+    arguments["transform"] = transform_row
+    with Loader(**arguments | {"checkpoint_location": None}) as loader:
+        reference_steps = mask_prompts(loader)
+    check_steps(run_ranks(2, mask_prompts, **arguments), reference_steps)
+
+
+@mark_known_issue("a moved tensor loses its attributes")
+def test_moved_tensor_keeps_its_attributes(arguments):
+    torch = pytest.importorskip("torch")
+
+    def transform_row(row):
+        tensor = torch.zeros(4)
+        tensor.sample_rate = 16_000
+        return tensor
+
+    for batch in run_ranks(2, next, transform=transform_row, **arguments):
+        assert [vars(row) for row in batch.rows] == [{"sample_rate": 16_000}] * 8
+
+
+@mark_known_issue("encoding raises RuntimeError", (ExactStreamError, RuntimeError))
+def test_bfloat16_tensor_with_one_element_moves(arguments):
+    torch = pytest.importorskip("torch")
+
+    def transform_row(row):
+        """The column counts as contiguous, although its stride is not 1."""
+        return {"scores": torch.tensor([[row["id"], 0, 0, 8, 8]], dtype=torch.bfloat16)[:, 0]}
+
+    arguments |= {"transform": transform_row, "options": SHORT_TIMEOUT}
+    batches = run_ranks(2, lambda loader: [next(loader)], **arguments)
+    check_steps(batches, read_reference_steps(arguments)[:1])
+
+
+@mark_known_issue("row_cost must return a numbers.Real", ExactStreamError)
+def test_row_cost_may_be_the_sum_of_a_tensor(arguments):
+    torch = pytest.importorskip("torch")
+    arguments["transform"] = lambda row: {"attention_mask": torch.ones(row["length"], dtype=int)}
+    arguments["balance"] = BalanceOptions(row_cost=lambda row: row["attention_mask"].sum())
+    batches = run_ranks(2, lambda loader: [next(loader)], **arguments)
+    check_steps(batches, read_reference_steps(arguments)[:1])
+
+
+@mark_known_issue("only a few prefetched steps reach the exchange", CoordinationError)
+def test_rank_can_be_ahead_of_the_others_by_its_prefetch(uneven_arguments):
+    """Release 0.2 runs this program, in which one rank inspects 30 batches before training."""
+    barrier = threading.Barrier(3)
+
+    def read_batches(loader):
+        try:
+            batches = list(islice(loader, 30 * (loader.rank == 1)))
+        finally:
+            barrier.wait()
+        return batches + list(islice(loader, 30 - len(batches)))
+
+    batches = run_ranks(3, read_batches, prefetch_rows=1000, **uneven_arguments)
+    check_steps(batches, read_reference_steps(uneven_arguments)[:30])
+
+
+@mark_known_issue("a plan waits for the reports of all replicas", CoordinationError)
+def test_replica_that_does_not_iterate_delays_no_other(uneven_arguments):
+    """Release 0.2 runs this program, in which a pipeline stage needs no data."""
+    barrier = threading.Barrier(6)
+
+    def read_batches(index):
+        rank, replica_index = divmod(index, 2)
+        position = {"rank": rank, "world_size": 3, "replica_index": replica_index}
+        with Loader(**uneven_arguments, **position, replica_count=2) as loader:
+            try:
+                return list(islice(loader, 0 if replica_index else 30))
+            finally:
+                barrier.wait()
+
+    with ThreadPoolExecutor(6) as pool:
+        batches = list(pool.map(read_batches, range(6)))[::2]
+    check_steps(batches, read_reference_steps(uneven_arguments)[:30])
+
+
+@mark_known_issue("a resume with a new schedule entry adds a round to the slot numbers")
+def test_step_keeps_its_slots_when_a_later_weight_is_scheduled(arguments, index_location):
+    def create_loader(weight):
+        sources = {"a": Source(index_location, subset=(0, 0.5))}
+        sources["b"] = Source(index_location, weight, subset=(0.5, 1))
+        return Loader(**arguments | {"index_location": sources, "split_count": 64})
+
+    with create_loader({0: 1}) as loader:
+        loader.save_checkpoint(after_batch=next(loader)).result()
+        expected = next(loader)
+    with create_loader({0: 1, 8: 3}) as loader:
+        batch = next(loader)
+    assert (batch.row_ids, batch.slots) == (expected.row_ids, expected.slots)
