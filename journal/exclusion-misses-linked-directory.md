@@ -12,10 +12,9 @@
 A tester showed that a job of 4c9f779 that divides a linked directory by exclusions is now refused once an omitted source returns.
 That is open (`test_older_job_keeps_its_division_of_a_linked_directory`). No fix was tried, and this one stays because the leak is worse.
 
-**Open.** Separate directories with a copied or linked file still share no exclusions. Comparing all files by content
-[was the first rule](row-identity.md#whose-exclusions-apply-to-a-source), and removed rows from an independent source. A job may also exclude
-a file from one source in order to weight it in another. Its arguments then equal those of a blocklist that names only one source, so no
-rule is right for both. Pass the exclusion to each source.
+**Separate directories.** A copied or linked file in an independent index shared no exclusions in release 0.2. Comparing all files by content
+[was the first rule](row-identity.md#whose-exclusions-apply-to-a-source), and removed rows from an independent source: a job may exclude
+a file from one source because another has it. Its arguments then equal those of a blocklist that names only one source. Neither result
+is right for both, so the run is now refused with both remedies. Only new exclusions and new sources are compared, which keeps stored jobs running.
 
-**Tests.** `test_exclusion_reaches_a_source_whose_data_location_is_a_link`, and `test_exclusion_reaches_an_equal_file_in_another_directory`,
-which is expected to fail.
+**Tests.** `test_exclusion_reaches_a_source_whose_data_location_is_a_link`, and `tests/index/test_equal_files.py`.

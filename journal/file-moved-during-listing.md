@@ -14,8 +14,9 @@
   vanished. A bucket is listed at least three times, which covers two moves, and FUSE is walked four times.
 - **No complete fix exists:** a response covers at most 1,000 consecutive keys. If the object leaves that range before each request,
   all responses equal those of an unchanged bucket without it, whatever is requested. More listings only raise the number of moves.
+  That no program renames data files during a listing is therefore an assumption of the guarantees.
 - **Cost:** 20 ms, or 1 s on a file system with whole seconds. A bucket with 1,000 objects or more is listed three times. A directory
   of data files that changes without a pause fails the build after `retry_timeout_seconds`.
 - **Tests:** `tests/storage/test_listings.py`: `test_file_that_moves_during_every_walk_is_listed`,
   `test_file_that_moves_by_copy_and_delete_is_listed_once` and `test_object_that_moves_to_an_earlier_page_is_listed`.
-  `test_object_that_moves_during_two_listings_is_listed` passes, and `test_object_that_moves_during_three_listings_is_listed` is expected to fail.
+  `test_object_that_moves_during_two_listings_is_listed` has two moves. Three defeated the same server.

@@ -20,9 +20,10 @@ run's data or of the job, a partly skipped row that gets other tokens,
 skipped rows outside a partial epoch, and a skip of steps that only a killed run may have reached.
 `show --step` blamed retention for a step before a fork, and now names the original job.
 
-**Open.** A row that one run drops passes if a later run of that epoch excludes it. Nothing counts excluded rows, and `verify`
+**A limit.** A row that one run drops passes if a later run of that epoch excludes it. Nothing counts excluded rows, and `verify`
 deliberately does not compute the order. Without it no fix exists: the same logs are right for an order that puts the row after the
-first run's checkpoint.
+first run's checkpoint. Computing the order with the loader's code would repeat the bug that it should find. The report now counts such rows
+under "Not checked", and `--reference` finds the drop by comparing the steps before the first change.
 
 **Cost.** One more manifest read, and one more pass over each run with a step that another skips.
 **Tests.** `tests/verification/test_changed_settings.py`, `test_step_before_a_fork_needs_the_original_if_settings_changed`.

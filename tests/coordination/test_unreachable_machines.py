@@ -161,9 +161,8 @@ def test_firewall_that_refuses_new_connections_only_delays_the_run(job, monkeypa
     assert save_progress(loader).result().step == 3
 
 
-@pytest.mark.xfail(strict=True, raises=CoordinationError, reason="an exit gives the same packets")
 @pytest.mark.parametrize("rank", [1])
-def test_firewall_that_also_resets_the_connection_only_delays_the_run(job, monkeypatch):
+def test_firewall_that_also_resets_the_connection_counts_as_an_exit(job, monkeypatch):
     async def refuse_connection(*_):
         raise ConnectionRefusedError
 
@@ -172,7 +171,8 @@ def test_firewall_that_also_resets_the_connection_only_delays_the_run(job, monke
         context.setattr(asyncio.BaseEventLoop, "create_connection", refuse_connection)
         reset_connection(loader)
         resume_worker(worker)
-    assert next(loader).step == 3
+    with pytest.raises(CoordinationError, match="has exited"):
+        next(loader)
 
 
 @pytest.mark.parametrize(

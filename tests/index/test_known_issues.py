@@ -1,7 +1,5 @@
 """Open bugs of rebuilds and takedowns. Each test states the promise that is not kept yet."""
 
-import os
-import shutil
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
@@ -86,17 +84,6 @@ def test_document_that_occurs_twice_is_found_with_other_titles():
 def test_question_after_over_32_shared_examples_is_found_with_another_turn():
     rows, turn = create_many_shot_rows(has_messages=True), {"role": "assistant", "content": "Yes."}
     check_erased_copy(rows, messages=lambda index: [*rows[index]["messages"], turn])
-
-
-@expect_failure(reason="a job may exclude a file from one source in order to weight it in another")
-@pytest.mark.parametrize("create_file", [shutil.copy, os.symlink])
-def test_exclusion_reaches_an_equal_file_in_another_directory(create_file):
-    write_keys("b.jsonl", B, "books")
-    create_file(Path("data/a.jsonl").absolute(), "books/a.jsonl")
-    rebuild_index()
-    rebuild_index("other", "books")
-    sources = {"web": Source("index", excluded_row_ids=[7]), "books": Source("other")}
-    assert "a7" not in read_keys(sources)
 
 
 @expect_failure(reason="no build has digests of the excluded file, or a record of its move")

@@ -46,9 +46,10 @@ def issue_key_settings(server):
 
 @pytest.mark.parametrize("source", SOURCES)
 def test_throttled_first_fetch_is_retried(credential_server, open_with_source, source):
-    credential_server.failures = iter([(400, "Throttling"), (400, "IDPCommunicationError"), (0,)])
+    codes = ["Throttling", "IDPCommunicationError", "InvalidIdentityToken"]
+    credential_server.failures = iter([*((400, code) for code in codes), (0,)])
     assert open_with_source(source).create_object("a", b"x")
-    assert credential_server.counts["failed_refresh"] == 3
+    assert credential_server.counts["failed_refresh"] == 4
 
 
 @pytest.mark.parametrize("source", SOURCES)

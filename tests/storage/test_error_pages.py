@@ -1,23 +1,25 @@
 """A gateway's page with status 200 is neither an object nor the answer to a write or a listing."""
 
 import json
-from contextlib import closing, nullcontext, suppress
+from contextlib import closing, contextmanager, nullcontext, suppress
 from functools import partial
 from itertools import count
 from urllib.parse import parse_qs, unquote, urlsplit
 
 import pytest
 
-from exactstream import StorageOptions, build_index
-from exactstream.errors import StorageError
+from exactstream import Loader, LoaderOptions, StorageOptions, build_index
+from exactstream.errors import CheckpointError, ConfigurationError, StorageError
 from exactstream.storage import ObjectChangedError, open_store
 from tests.index import layouts
 from tests.storage.test_error_text import OBJECT_HEADERS, create_options, run_scripted_server
 from tests.storage.test_moved_corpus import copy_objects
 from tests.storage.test_redirects import PAGE, create_redirector, run_gateway
 from tests.support.credential_server import run_http_server
+from tests.support.loader_jobs import create_corpus
 
 DATA = bytes(range(100))
+MODEL_NAME = "00000001-1-1-0123456789abcdef0123"
 
 
 @pytest.mark.parametrize("failure_count", [1, 2, 3, 4])
@@ -141,6 +143,14 @@ def test_gcs_location_with_a_known_object_is_not_empty(prefix, name):
             store.list_objects(prefix)
 
 
+def allow_anonymous_access(bucket):
+    resources = [f"arn:aws:s3:::{bucket.name}{suffix}" for suffix in ("", "/*")]
+    rule = {"Effect": "Allow", "Principal": "*", "Action": "s3:*", "Resource": resources}
+    policy = json.dumps({"Version": "2012-10-17", "Statement": [rule]})
+    with closing(open_store(bucket.url).s3_settings.create_botocore_client()) as client:
+        client.put_bucket_policy(Bucket=bucket.name, Policy=policy)
+
+
 @pytest.mark.parametrize("has_outage", [False, True])
 def test_page_does_not_hide_the_table_of_a_gcs_partition(bucket, tmp_path, has_outage):
     """MinIO serves the XML API of GCS. The outage starts after the partition has been listed."""
@@ -153,11 +163,8 @@ def test_page_does_not_hide_the_table_of_a_gcs_partition(bucket, tmp_path, has_o
 
     layouts.write_delta_table(corpus := layouts.Corpus(tmp_path / "corpus"))
     copy_objects(corpus.directory, f"{bucket.url}/table")
-    resources = [f"arn:aws:s3:::{bucket.name}{suffix}" for suffix in ("", "/*")]
-    rule = {"Effect": "Allow", "Principal": "*", "Action": "s3:*", "Resource": resources}
-    policy, is_failing = json.dumps({"Version": "2012-10-17", "Statement": [rule]}), False
-    with closing(open_store(bucket.url).s3_settings.create_botocore_client()) as client:
-        client.put_bucket_policy(Bucket=bucket.name, Policy=policy)
+    allow_anonymous_access(bucket)
+    is_failing = False
     with run_gateway(bucket, intercept_request) as options:
         config = {"base_url": options.config["endpoint"], "skip_signature": True}
         with pytest.raises(StorageError, match="store's answer") if has_outage else nullcontext():
@@ -169,11 +176,58 @@ def test_page_does_not_hide_the_table_of_a_gcs_partition(bucket, tmp_path, has_o
             assert summary.row_count == len(corpus.expected_ids)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="obstore hides a listing's body")
-def test_gcs_location_without_a_known_object_is_not_empty():
-    with run_gcs_gateway() as url, suppress(StorageError):
-        options = create_options("gs", url, retry_timeout_seconds=0)
-        assert open_store("gs://bucket/job", options).list_objects()
+@contextmanager
+def run_gcs_outage(bucket):
+    """Yield options for MinIO as GCS, and a set. While that is empty, each listing gets a page."""
+
+    def intercept_request(request):
+        request.path = request.path.replace("%2D", "-")
+        del request.headers["Authorization"]
+        if request.headers["x-goog-if-generation-match"] == "0":
+            request.headers["If-None-Match"] = "*"
+        return (200, {}, PAGE) if not recovered and "list-type" in request.path else None
+
+    allow_anonymous_access(bucket)
+    recovered = set()
+    with run_gateway(bucket, intercept_request) as options:
+        yield create_options("gs", options.config["endpoint"], retry_timeout_seconds=0), recovered
+
+
+def test_page_does_not_hide_a_gcs_job_without_its_log(bucket, tmp_path):
+    def train_step(location, options=None):
+        arguments = {"checkpoint_location": location, "options": options or LoaderOptions()}
+        with Loader(index, global_batch_size=2, **arguments) as loader:
+            loader.save_checkpoint(after_batch=next(loader)).result()
+
+    index, store = create_corpus(tmp_path, 10), open_store(f"{bucket.url}/job")
+    train_step(store.location)
+    store.delete_directory("log")
+    store.delete_objects(["log-hint"])
+    with run_gcs_outage(bucket) as (options, recovered):
+        options = LoaderOptions(storage=options, rendezvous_location=tmp_path / "addresses")
+        with pytest.raises(StorageError, match="not the store's answer"):
+            train_step(f"gs://{bucket.name}/job", options)
+        assert not store.list_objects("log")
+        recovered.add(True)
+        with pytest.raises(CheckpointError, match="copied or deleted in part"):
+            train_step(f"gs://{bucket.name}/job", options)
+        train_step(f"gs://{bucket.name}/new-job", options)
+    assert not any(".exactstream" in info.name for info in open_store(bucket.url).list_objects())
+
+
+def test_page_does_not_hide_the_gcs_models_of_another_job(bucket, tmp_path):
+    pytest.importorskip("torch")
+    from exactstream.integrations.model_location import ModelLocation
+
+    open_store(bucket.url).write_object(f"models/{MODEL_NAME}/.metadata", DATA)
+    with run_gcs_outage(bucket) as (options, recovered):
+        store = open_store(f"gs://{bucket.name}/models", options)
+        location = ModelLocation(store, open_store(tmp_path))
+        with pytest.raises(StorageError, match="not the store's answer"):
+            location.check_unused()
+        recovered.add(True)
+        with pytest.raises(ConfigurationError, match="another checkpoint_location wrote"):
+            location.check_unused()
 
 
 def test_page_with_an_etag_is_no_object(bucket):

@@ -164,16 +164,6 @@ def test_object_that_moves_during_two_listings_is_listed():
     check_listing_with_moves(2100, moves)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no response mentions the object")
-def test_object_that_moves_during_three_listings_is_listed():
-    moves = [
-        ("m2999.jsonl", "z.jsonl", "m2500a.jsonl"),
-        ("m1999.jsonl", "m2500a.jsonl", "m1500a.jsonl"),
-        ("m0999.jsonl", "m1500a.jsonl", "a.jsonl"),
-    ]
-    check_listing_with_moves(3100, moves)
-
-
 def check_listing_with_moves(static_key_count, moves):
     """Before the page after a move's first key is listed, its second key becomes its third."""
     keys = {*(f"m{number:04}.jsonl" for number in range(static_key_count)), "z.jsonl"}

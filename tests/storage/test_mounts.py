@@ -1,15 +1,18 @@
 """Slow and missing mounts. Mounting needs privileges, so the tests supply the mount tables."""
 
 import os
+import shutil
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import nullcontext
 
 import pytest
 
-from exactstream import Loader, LoaderOptions
+from exactstream import Loader, LoaderOptions, build_index
 from exactstream.errors import StorageError
 from exactstream.storage import StorageOptions, mounts, open_store
+from exactstream.storage.posix import PosixStore
 from tests.support.loader_jobs import create_corpus, wait_until
 from tests.support.progress import save_progress
 
@@ -135,7 +138,7 @@ def test_other_mounts_are_not_accessed(write_table, tmp_path, monkeypatch):
 def test_other_files_do_not_make_a_bare_mount_point_a_new_job(
     mount_point, write_table, tmp_path, monkeypatch, log_directory
 ):
-    def train_step():
+    def train_job():
         with Loader(
             index,
             global_batch_size=2,
@@ -152,11 +155,11 @@ def test_other_files_do_not_make_a_bare_mount_point_a_new_job(
         (mount_point / log_directory).mkdir(parents=True)
     for _ in range(2):
         with pytest.raises(StorageError, match="EXACTSTREAM_IGNORE_FSTAB=1"):
-            train_step()
+            train_job()
     with monkeypatch.context() as patches:
         patches.setenv("EXACTSTREAM_IGNORE_FSTAB", "1")
-        assert train_step() == 1
-    assert train_step() == 2  # A location with a log needs no setting.
+        assert train_job() == 1
+    assert train_job() == 2  # A location with a log needs no setting.
 
 
 def test_read_waits_for_a_remount(mount_point, write_table, tmp_path):
@@ -191,21 +194,65 @@ def test_loader_reads_a_network_mount_concurrently(mount_point, write_table, mon
     assert max(concurrent_counts) > 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the machine equals that of a new job"
-)
+def train_step(index, checkpoint_location):
+    with Loader(index, global_batch_size=2, checkpoint_location=checkpoint_location) as loader:
+        loader.save_checkpoint(after_batch=(batch := next(loader))).result()
+        return batch.step
+
+
+@pytest.mark.parametrize("store", ["disk", "s3"])
 def test_job_does_not_restart_below_a_mount_point_that_fstab_omits(
-    mount_point, write_table, tmp_path
+    mount_point, write_table, tmp_path, monkeypatch, request, store
 ):
-    index, steps = create_corpus(tmp_path / "corpus", 10), []
-    arguments = {"checkpoint_location": mount_point / "job", "global_batch_size": 2}
+    index = create_corpus(tmp_path / "corpus", 10)
+    if store == "s3":
+        build_index(tmp_path / "corpus/data", index := request.getfixturevalue("bucket").url)
     write_table("mounts", "nfs")
-    for launch_number in range(2):
-        options = LoaderOptions(storage=NO_RETRIES)
-        with suppress(StorageError), Loader(index, options=options, **arguments) as loader:
-            steps.append(next(loader).step)
-            save_progress(loader).result()
-        mount_point.rename(tmp_path / f"volume-{launch_number}")
-        mount_point.mkdir()
-        write_table("mounts")
-    assert steps == [0]
+    assert train_step(index, mount_point / "job") == 0
+    mount_point.rename(tmp_path / "volume")
+    (mount_point / "job/logs").mkdir(parents=True)
+    write_table("mounts")
+    for _ in range(2):
+        with pytest.raises(StorageError, match=f"had a file system mounted at {mount_point},"):
+            train_step(index, mount_point / "job")
+    assert train_step(index, mount_point / "other-job") == 0
+    with monkeypatch.context() as patches:
+        patches.setenv("EXACTSTREAM_IGNORE_MOUNTS", "1")
+        assert train_step(index, mount_point / "job") == 0
+    assert train_step(index, mount_point / "job") == 1
+    shutil.rmtree(mount_point)
+    (tmp_path / "volume").rename(mount_point)
+    write_table("mounts", "nfs")
+    assert train_step(index, mount_point / "job") == 1
+    shutil.rmtree(mount_point / "job")
+    assert train_step(index, mount_point / "job") == 0
+
+
+def test_index_may_be_read_only(mount_point, write_table, tmp_path, monkeypatch):
+    def write_unless_index(store, name, data):
+        if store.location == str(index):
+            raise StorageError("Read-only file system")
+        write_object(store, name, data)
+
+    index, write_object = create_corpus(tmp_path / "corpus", 10), PosixStore.write_object
+    monkeypatch.setattr(PosixStore, "write_object", write_unless_index)
+    write_table("mounts", "nfs")
+    assert [train_step(index, mount_point / "job") for _ in range(2)] == [0, 1]
+
+
+@pytest.mark.parametrize("variable", ["KUBERNETES_SERVICE_HOST", "SLURM_JOB_ID", None])
+def test_scheduled_container_needs_a_volume(
+    mount_point, write_table, tmp_path, monkeypatch, variable
+):
+    for name in ("KUBERNETES_SERVICE_HOST", "SLURM_JOB_ID"):
+        monkeypatch.setenv(name, "1" if name == variable else "")
+    index, own_index = create_corpus(mount_point, 10), create_corpus(tmp_path / "corpus", 10)
+    (temporary_directory := tmp_path / "tmp").mkdir()
+    monkeypatch.setattr(tempfile, "tempdir", str(temporary_directory))
+    write_table("mounts", "nfs")
+    (table := tmp_path / "mounts").write_text(table.read_text().replace("ext4", "overlay"))
+    with pytest.raises(StorageError, match="container's own") if variable else nullcontext():
+        train_step(index, tmp_path / "checkpoints")
+    assert train_step(index, mount_point / "job") == 0
+    assert train_step(index, temporary_directory / "job") == 0
+    assert train_step(own_index, tmp_path / "tutorial") == 0

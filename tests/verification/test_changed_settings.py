@@ -225,7 +225,6 @@ def test_partial_checkpoint_of_the_original_of_a_fork(job):
     assert "partial_checkpoint" in get_kinds(job)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the order shows who passed it")
 def test_dropped_row_that_a_later_run_of_its_epoch_excludes(job):
     options = "--split-count 1 --global-batch-size 1"
     job.run_threads(1, f"{options} --stop-step 6 --no-final-checkpoint")
@@ -235,7 +234,12 @@ def test_dropped_row_that_a_later_run_of_its_epoch_excludes(job):
         swap_entries(dropped_batch, next_batch)
         logs.get_log(0, 0).remove(next_batch)
     job.run_threads(1, f"--split-count 1 --excluded-row-ids {row_ids}")
-    assert get_kinds(job) == {"gap"}
+    omitted_checks = job.verify_logs(allow_incomplete=True).omitted_checks
+    assert any("dropped any of 1 absent rows" in check for check in omitted_checks)
+    reference = ConsumeJob(job.directory / "reference").generate_source(row_count=300)
+    reference.run_threads(1, f"{options} --stop-step 6")
+    options = {"reference_directory": reference.log_directory, "allow_incomplete": True}
+    assert get_violation_kinds(job, **options) == {"reference_mismatch"}
 
 
 def test_unlogged_skip_whose_rows_get_other_tokens(job, monkeypatch):

@@ -59,6 +59,8 @@ class CorpusFiles(NamedTuple):
             their rows in the source's build.
         check_recorded_rows: Takes the pinned settings, the source's exclusions and that result.
             Raises `DataError` if the exclusions leave one of its rows.
+        check_equal_files: Takes the pinned settings, the job's exclusions, and those with which the
+            source has run. Raises `ConfigurationError` if it has a copy of a file with a new one.
     """
 
     encode_table: Callable[[], bytes]
@@ -80,6 +82,9 @@ class CorpusFiles(NamedTuple):
     find_recorded_rows: Callable[[SourceSettings, dict[str, bytes]], RecordedRows] = lambda *_: {}
     check_recorded_rows: Callable[[SourceSettings, Exclusions | None, RecordedRows], None] = (
         lambda *_: None
+    )
+    check_equal_files: Callable[[SourceSettings, JobExclusions, JobExclusions], None] = lambda *_: (
+        None
     )
 
 

@@ -140,6 +140,11 @@ def extend_exclusions(
                 corpora[name].check_token_headers(paths)
             if name in corpora and name not in saved and not source.allow_repeated_rows:
                 _check_edited_paths(corpora[name].list_edited_paths(source), exclusions.get(name))
+        known_names = {*recorded, *(manifest.state.phase.settings_by_name if manifest else ())}
+        for source in sources:
+            if (name := source.name) in corpora and source.is_used:
+                accepted = recorded if name in known_names else {}
+                corpora[name].check_equal_files(source, exclusions, accepted)
     except ConfigurationError as error:
         raise ConfigurationError(f"source {name!r}: {error}") from None
     return replace(settings, sources=tuple(sources)), dict(sorted(exclusions.items()))

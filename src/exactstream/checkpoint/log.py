@@ -15,6 +15,7 @@ from exactstream.checkpoint.records import (
 )
 from exactstream.errors import DamagedCheckpointError
 from exactstream.storage import Store
+from exactstream.storage.listing_probe import write_listing_probe
 from exactstream.storage.posix import check_new_location
 from exactstream.threads import map_requests
 
@@ -78,6 +79,13 @@ def read_last_record(store: Store) -> LogRecord | None:
             + (copy_remedy if last else "")
         )
     return last
+
+
+def confirm_new_location(store: Store) -> None:
+    """Repeat `read_last_record` before the first record, if an error page can pass its checks."""
+    with write_listing_probe(store) as has_probe:
+        if has_probe:
+            read_last_record(store)
 
 
 def read_records(store: Store, numbers: Sequence[int] | None = None) -> list[LogRecord]:

@@ -28,6 +28,7 @@ from exactstream.checkpoint.fence import fence_run, find_fence_request
 from exactstream.checkpoint.history import RetainedCheckpoints, read_entry, read_retained
 from exactstream.checkpoint.log import (
     append_record,
+    confirm_new_location,
     find_record,
     iterate_takeovers,
     read_last_record,
@@ -103,6 +104,8 @@ class RunLogSettings:
     retained_checkpoint_count: int | None = None
     corpora: Mapping[str, CorpusFiles] = field(default_factory=dict)
     supersede: bool = False  # Whether `read_resume_point` may end a live run.
+    check_volume: Callable[[], None] | None = None  # Raises if a location only seems new.
+    record_volume: Callable[[], None] | None = None  # Stores the evidence for `check_volume`.
 
 
 class RunLog:
@@ -149,12 +152,16 @@ class RunLog:
     def read_resume_point(self) -> ResumePoint:
         """Return where the run would start now. Raise if its settings contradict the checkpoint."""
         self._last = read_last_record(self.store)
+        if self._last is None and self._run.check_volume:
+            self._run.check_volume()
         return self._load_resume_point(is_starting=False)
 
     def start_run(self, point: ResumePoint) -> ResumePoint:
         """Fence all earlier runs. Return `point`, or a newer one if the log has grown since."""
         if self._refused_log and self._last:  # A restart does not make the launch a newer one.
             self._refused_log._advance_to_record(self._last, is_starting=True)
+        if self._last is None:
+            confirm_new_location(self.store)
         is_point_recent = False  # `point` was read before the wait for the other workers.
         while True:
             if self._run.requested_checkpoint_id is not None:
@@ -201,6 +208,8 @@ class RunLog:
         if not self._has_written_file_tables:
             write_file_tables(self.store, self._run.settings, self._run.corpora)
             write_takedown_objects(self.store, self._takedown_objects)
+            if self._run.record_volume:
+                self._run.record_volume()
             self._has_written_file_tables = True
 
     def delete_row_caches(self) -> None:

@@ -16,6 +16,7 @@ from exactstream.errors import CheckpointError, ConfigurationError
 from exactstream.integrations.model_files import check_mounted, get_job_tag, list_directory
 from exactstream.integrations.store_file_system import DurableFileSystem, StoreFileSystem
 from exactstream.storage import Store
+from exactstream.storage.listing_probe import write_listing_probe
 
 METADATA_KEY = "model_checkpoint"
 _WRITER_DIRECTORY = "model-writers"
@@ -85,7 +86,9 @@ class ModelLocation:
     def check_unused(self) -> None:
         """Raise if another checkpoint location wrote a complete model checkpoint here."""
         writer_ids = self._list_writer_ids()
-        for match in reversed(self._list_models()):
+        with write_listing_probe(self._model_store):
+            models = self._list_models()
+        for match in reversed(models):
             name = match.string
             if match["writer"] not in writer_ids and self.has_file(name, ".metadata"):
                 raise ConfigurationError(

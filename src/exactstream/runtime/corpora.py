@@ -14,6 +14,7 @@ from exactstream.checkpoint.exclusions import get_inactive_key
 from exactstream.checkpoint.names import get_file_table_name
 from exactstream.errors import ConfigurationError, StorageError
 from exactstream.index import Index, describe_corpus_difference
+from exactstream.index.equal_files import check_equal_files
 from exactstream.index.erased_rows import (
     check_erased_rows,
     check_recorded_rows,
@@ -62,6 +63,7 @@ def describe_corpora(
             partial(corpus.encode_takedown_record, index),
             corpus.find_recorded_rows,
             corpus.check_recorded_rows,
+            corpus.check_equal_files,
         )
     return corpora
 
@@ -251,7 +253,7 @@ class _Corpus:
             return self._read_files(index)
         return BuildFiles(table) if (table := find_table(fingerprint)) else None
 
-    def _may_share_files(self, first: Index, second: Index) -> bool:
+    def _is_same_corpus(self, first: Index, second: Index) -> bool:
         """Return False for independent indexes of separate directories, even with equal files."""
         return (
             are_nested(first.data_location, second.data_location)
@@ -264,6 +266,27 @@ class _Corpus:
             )
         )
 
+    def check_equal_files(
+        self, source: SourceSettings, exclusions: JobExclusions, accepted: JobExclusions
+    ) -> None:
+        index = self._get_build(source)
+        for key, entry in exclusions.items():
+            name = key.removesuffix(get_inactive_key("", entry.fingerprint))
+            if name == source.name or entry.has_same_rows(previous := accepted.get(key)):
+                continue
+            other = self._find_build(source, name, entry.fingerprint)
+            if other and not self._is_same_corpus(index, other):
+                if previous and previous.fingerprint != entry.fingerprint:
+                    previous = None
+                check_equal_files(
+                    index.exclude_rows(exclusions.get(source.name)),
+                    self._read_files(index).files,
+                    other.exclude_rows(entry),
+                    self._read_files(other).files,
+                    other.exclude_rows(previous),
+                    name,
+                )
+
     def _transfer_exclusions(
         self, source: SourceSettings, own: Exclusions, others: JobExclusions, find_table: FindTable
     ) -> ExclusionTransfer:
@@ -272,7 +295,7 @@ class _Corpus:
             name = key.removesuffix(get_inactive_key("", entry.fingerprint))
             other_index = self._find_build(source, name, entry.fingerprint)
             is_same_source = name == source.name
-            if other_index and not (is_same_source or self._may_share_files(index, other_index)):
+            if other_index and not (is_same_source or self._is_same_corpus(index, other_index)):
                 continue
             if entry.fingerprint == source.fingerprint:
                 transfer.add_same_build(entry)

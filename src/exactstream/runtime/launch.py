@@ -4,6 +4,7 @@ import os
 import secrets
 import time
 from collections import Counter
+from functools import partial
 
 import xxhash
 
@@ -22,6 +23,7 @@ from exactstream.runtime.environment import detect_launch_id
 from exactstream.runtime.process_group import find_process_group_rendezvous
 from exactstream.runtime.resources import LoaderResources
 from exactstream.runtime.shared_roots import compute_storage_key
+from exactstream.runtime.volume_check import check_volume, record_volume
 from exactstream.storage import Store, open_store
 
 # Tells apart the loaders without checkpoints that a worker opens for the same corpus.
@@ -91,6 +93,7 @@ def create_run_log(resources: LoaderResources, settings: RunSettings) -> RunLog 
     if resources.checkpoint_store is None:
         return None
     corpora = describe_corpora(resources.pipeline.indexes, resources.exclusion_requests)
+    indexes = list(resources.pipeline.indexes.values())
     log_settings = RunLogSettings(
         settings.job,
         settings.world_size,
@@ -100,5 +103,7 @@ def create_run_log(resources: LoaderResources, settings: RunSettings) -> RunLog 
         resources.options.retained_checkpoint_count,
         corpora,
         resources.supersede and resources.saves_checkpoints and resources.topology.worker == 0,
+        partial(check_volume, resources.checkpoint_store, indexes),
+        partial(record_volume, resources.checkpoint_store, indexes),
     )
     return RunLog(resources.checkpoint_store, log_settings)

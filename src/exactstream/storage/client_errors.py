@@ -14,6 +14,8 @@ _TRANSIENT_CODE_PATTERN = (
     r"\w*Throttl\w*|SlowDown\w*|TooManyRequests\w*|(Request|Bandwidth)LimitExceeded"
     r"|RequestTimeout\w*|PriorRequestNotComplete|IncompleteBody|IDPCommunicationError"
     r"|InternalError|ServiceUnavailable|OperationAborted|XMinio(ServerNotInitialized|BackendDown)"
+    # STS also sends this if it cannot fetch the identity provider's keys. AWS's Go SDK retries it.
+    r"|InvalidIdentityToken"
     # The response to an upload's completion was lost, or a gateway answered for one of its parts.
     r"|NoSuchUpload|InvalidPart|InvalidBlockList"
 )

@@ -7,6 +7,7 @@ from contextlib import suppress
 MOUNT_TABLE_PATH = "/proc/self/mounts"
 FSTAB_PATH = "/etc/fstab"
 IGNORE_FSTAB_VARIABLE = "EXACTSTREAM_IGNORE_FSTAB"
+IGNORE_MOUNTS_VARIABLE = "EXACTSTREAM_IGNORE_MOUNTS"  # It implies the former.
 
 _NETWORK_TYPE_PATTERN = (
     r"nfs4?|lustre|gpfs|beegfs|wekafs|panfs|ceph|cifs|smb3|afs|9p|virtiofs|fuse(\..*)?"
@@ -28,6 +29,7 @@ class Mount:
         path: The mount point, or "" on a system without a mount table.
         is_network: Whether it is a network or FUSE file system.
         has_stable_inodes: Whether a file has one inode number on all machines and after a remount.
+        is_container_root: Whether it is the writable layer of a container's image.
     """
 
     def __init__(self, directory: str) -> None:
@@ -41,6 +43,14 @@ class Mount:
         self.has_stable_inodes = not re.fullmatch(
             _UNSTABLE_INODE_TYPE_PATTERN, types.get(self.path, "")
         )
+        self.is_container_root = self.path == "/" and "overlay" in types.get(self.path, "")
+
+    def has_mount_point(self, path: str) -> bool:
+        """Return whether a file system is mounted at `path`, and the directory is below that."""
+        return path in self._read_mounted_types()
+
+    def is_below(self, path: str) -> bool:
+        return self._is_ancestor(os.path.realpath(path))
 
     def is_mounted(self) -> bool:
         """Return whether a file system is mounted at `path` now."""
@@ -49,7 +59,7 @@ class Mount:
     def find_unmounted_path(self) -> str:
         """Return the mount point that fstab lists for the directory if it is bare, or else ""."""
         types = self._read_mounted_types()
-        if not types or os.environ.get(IGNORE_FSTAB_VARIABLE) == "1":
+        if not types or os.environ.get(IGNORE_FSTAB_VARIABLE) == "1" or are_mounts_ignored():
             return ""
         other_mount_paths = _read_table(MOUNT_TABLE_PATH).keys() - types
         fstab_paths = (_resolve_links(path, other_mount_paths) for path in _read_table(FSTAB_PATH))
@@ -81,6 +91,10 @@ class ReadLatencyMonitor:
         self._mismatch_count = 0 if is_slow == self.is_slow else self._mismatch_count + 1
         if self._mismatch_count >= (SLOW_READ_COUNT if is_slow else FAST_READ_COUNT):
             self.is_slow, self._mismatch_count = is_slow, 0
+
+
+def are_mounts_ignored() -> bool:
+    return os.environ.get(IGNORE_MOUNTS_VARIABLE) == "1"
 
 
 def _read_table(table_path: str) -> dict[str, str]:

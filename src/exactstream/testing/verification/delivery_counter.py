@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from exactstream.testing.verification.expected_rows import (
+    EXCLUDED_ROW,
     FILTERED_ROW,
     GOOD_ROW,
     OUTSIDE_SUBSET,
@@ -38,6 +39,8 @@ class DeliveryCounter:
         # Undelivered rows that some run of the epoch filters, and that none omits otherwise.
         self.filtered_row_ids: Column = np.empty(0, np.int64)
         self.unlogged_row_ids: Column = np.empty(0, np.int64)  # Attributed to unlogged skips.
+        # Undelivered rows that one run of the epoch excludes, and that another may have passed.
+        self.undecided_row_count = 0
         # Skipped with another `epoch_count`, so maybe not selected.
         self.foreign_row_ids: set[int] = set()
         self.stop_step: int | None = None  # The step after the batch with `is_last_in_epoch`.
@@ -131,6 +134,8 @@ class DeliveryCounter:
         for rows in variants:
             is_filtered &= (rows.stage_codes != GOOD_ROW) | (rows.unit_counts > 0)
         self.bad_row_ids, self.filtered_row_ids = map(np.flatnonzero, (is_bad, is_filtered))
+        is_undecided = (worst_codes == EXCLUDED_ROW) & (codes.min(axis=0) == GOOD_ROW)
+        self.undecided_row_count = int((is_undecided & ~is_started).sum())
         is_deliverable = np.isin(self.expected.stage_codes, (GOOD_ROW, UNREAD_ROW))
         is_counted = is_good | (is_started & is_deliverable)
         summary.good_row_count = int(is_counted.sum())

@@ -186,6 +186,11 @@ class _Verifier:
             self.report.omitted_checks.append("which rows were skipped (no run logged those steps)")
         if any(epoch.partial_row_count is not None for epoch in self.report.epochs):
             self.report.omitted_checks.append("which rows belong to a partial epoch")
+        if row_count := sum(counter.undecided_row_count for counter in counters):
+            self.report.omitted_checks.append(
+                f"whether a run dropped any of {row_count:,} absent rows that only other runs of "
+                "their epoch exclude (--reference compares the steps before the first change)"
+            )
         if any(excluded.paths for excluded in run.exclusions.values()):
             self.report.omitted_checks.append("the contents of files that were excluded later")
         entries = run.longest_log.entries
