@@ -6,10 +6,10 @@
 
 **Cause.** Hadoop compresses a large page in several parts below one length. pyarrow expects one part, and reports corrupt data.
 
-**Fix.** That error in a file with this codec is a refusal that names the codec and a remedy, also with `--allow-damaged`.
+**Fix.** Release 0.2 refused the file, and named another codec as the remedy. Now `index` looks for such a page first. If it finds one,
+it decompresses the parts with cramjam, presents each row group to pyarrow as uncompressed pages, and copies the file's rows, so that no job needs that decoder.
 
-**Cost.** A really damaged page of this codec without a checksum gets the same refusal.
+**Cost.** Chunks with this codec are read twice, and one decompressed row group is in memory.
 
-**Open.** The file is still not read. `pyarrow.parquet.read_table` fails on it too, so each page would have to be recompressed outside pyarrow.
-
-**Tests,** in `tests/columnar/test_old_writers.py`: `test_hadoop_lz4_in_several_parts_is_not_omitted_as_damaged`, and the expected failure of `test_hadoop_lz4_is_read`.
+**Tests,** in `tests/columnar/test_old_writers.py`: `test_hadoop_lz4_is_read` and `test_damaged_part_of_a_hadoop_lz4_page_is_reported`.
+Files of pyspark 4.3.0 with page versions 1 and 2, on which `read_table` fails, were checked once: all 20,000 rows equaled those of a Snappy copy.

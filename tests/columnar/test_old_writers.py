@@ -97,17 +97,17 @@ def write_hadoop_lz4(path, part_count):
     return [{"id": number} for number in range(64)]
 
 
-UNSUPPORTED = pytest.mark.xfail(strict=True, raises=DataError, reason="pyarrow expects one part")
-
-
-@pytest.mark.parametrize("part_count", [1, pytest.param(2, marks=UNSUPPORTED)])
+@pytest.mark.parametrize("part_count", [1, 2, 4])
 def test_hadoop_lz4_is_read(tmp_path, part_count):
     assert_round_trip(path := tmp_path / "data.parquet", write_hadoop_lz4(path, part_count))
 
 
-def test_hadoop_lz4_in_several_parts_is_not_omitted_as_damaged(tmp_path):
+def test_damaged_part_of_a_hadoop_lz4_page_is_reported(tmp_path):
     (tmp_path / "data").mkdir()
-    for part_count in (1, 2):
-        write_hadoop_lz4(tmp_path / f"data/{part_count}.parquet", part_count)
-    with pytest.raises(DataError, match=r"2\.parquet.*deprecated LZ4.*lz4_raw"):
-        build_index(tmp_path / "data", tmp_path / "index", allow_damaged=True, process_count=1)
+    write_hadoop_lz4(path := tmp_path / "data/a.parquet", 4)
+    data = path.read_bytes()
+    part = pa.compress(b"".join(n.to_bytes(4, "little") for n in range(48, 64)), "lz4_raw", True)
+    assert data.count(part) == 1
+    path.write_bytes(data.replace(part, b"\xff" * len(part)))
+    with pytest.raises(DataError, match=r"a\.parquet.*not a valid Parquet"):
+        build_index(tmp_path / "data", tmp_path / "index", process_count=1)

@@ -99,3 +99,25 @@ def test_outage_neither_stops_nor_blocks_the_job(bucket, fault_proxy, tmp_path, 
     job = pool.submit_task(lambda: count_rows(tmp_path, request_timeout_seconds=1))
     assert job.result(60) == 400
     assert "cannot check the original files" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("directories", "expected_prefixes"),
+    [(["en", "en/new", "de"], {"en/", "de/"}), ([f"en/{n}" for n in range(40)], {"en/"})],
+)
+def test_only_the_directories_of_the_files_are_listed(
+    bucket, fault_proxy, directories, expected_prefixes
+):
+    store, paths = open_store(f"{bucket.url}/data"), [f"{name}/a.jsonl" for name in directories]
+    for number, path in enumerate([*paths, "other/a.jsonl"]):
+        store.write_object(path, encode_rows([{"id": number}]))
+    build_index(store.location, f"{bucket.url}/index", paths=paths, process_count=1)
+    fault_proxy.clear_requests()
+    with open_index(f"{bucket.url}/index") as index:
+        check_original_files(index)
+        queries = [parse_qs(urlsplit(request.path).query) for request in fault_proxy.get_requests()]
+        prefixes = {q["prefix"][0].removeprefix("data/") for q in queries if "prefix" in q}
+        assert prefixes == expected_prefixes
+        store.delete_objects(paths[-1:])
+        with pytest.raises(DataError, match=f"{paths[-1]} does not exist"):
+            check_original_files(index)

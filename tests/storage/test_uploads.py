@@ -2,6 +2,7 @@
 
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 from hashlib import md5
 from itertools import pairwise
 
@@ -81,3 +82,28 @@ def test_upload_is_repeated_if_the_response_to_its_completion_is_lost(bucket, fa
     (store := open_store(bucket.url)).write_object("a", 9 * DATA)
     assert store.read_object("a") == 9 * DATA
     assert fault_proxy.get_statistics().failure_count == 2
+
+
+def test_throttled_completion_does_not_repeat_a_single_part(bucket, fault_proxy, tmp_path):
+    (tmp_path / "source").write_bytes(DATA)
+    fault_proxy.set_faults(
+        failure="unavailable", failure_count=2, method="POST", path_substring="uploadId"
+    )
+    (store := open_store(bucket.url)).upload_file("a", tmp_path / "source")
+    assert store.read_object("a") == DATA
+    assert fault_proxy.get_statistics().failure_count == 2
+    assert sum("partNumber" in request.path for request in fault_proxy.get_requests()) == 1
+
+
+def test_rate_limited_requests_share_one_backoff():
+    def respond(request, body):
+        requests.append(request.path)
+        if store.statistics.retry_count < 100:
+            return create_error_response(429, "TooManyRequests")
+        return 200, {"ETag": md5(body).hexdigest()}, b""
+
+    requests = []
+    with run_http_server(respond) as endpoint, ThreadPoolExecutor(16) as executor:
+        store = open_store("s3://bucket", create_options("s3", endpoint))
+        list(executor.map(lambda number: store.write_object(str(number), b"1"), range(16)))
+    assert len(requests) < 16 + 50  # Without the shared backoff, each retry is a request.

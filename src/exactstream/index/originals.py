@@ -1,6 +1,7 @@
 """Checks that the data files of an index still exist. Reading their copies would not show it."""
 
 from collections.abc import Sequence
+from posixpath import dirname
 
 import numpy as np
 
@@ -9,14 +10,17 @@ from exactstream.index.data_location import find_file_size
 from exactstream.index.fetch import describe_exclusion
 from exactstream.index.file_table import compute_file_offsets
 from exactstream.index.reader import Index
+from exactstream.index.selection.globs import iterate_directories
 from exactstream.storage import MissingLocationError, Store
 from exactstream.threads import map_requests
+
+_MAX_LISTING_COUNT = 32
 
 
 def check_original_files(index: Index) -> None:
     """Raise `DataError` if a file with rows in `index.selection` is missing or has another size.
 
-    An object store is listed once. An index without copies needs no check, and causes no request.
+    An object store lists their directories once. An index without copies causes no request.
     """
     if not index.has_copies:
         return
@@ -35,12 +39,25 @@ def check_original_files(index: Index) -> None:
         raise DataError(f"{index.data_location}/{file.path} {problem}. {remedy}")
 
 
+def _select_directories(paths: Sequence[str]) -> list[str]:
+    """Return few directories that contain `paths`. The data location may have many other files."""
+    directories = set(map(dirname, paths))
+    while len(directories) > _MAX_LISTING_COUNT:
+        max_depth = max(directory.count("/") for directory in directories)
+        directories = {dirname(d) if d.count("/") == max_depth else d for d in directories}
+    prefixes = {directory and f"{directory}/" for directory in directories}
+    return [d for d in sorted(directories) if not d or prefixes.isdisjoint(iterate_directories(d))]
+
+
 def _read_sizes(store: Store, paths: Sequence[str]) -> list[int | None]:
     """Return the size of each file, or None if it does not exist."""
     listed_sizes: dict[str, int] = {}
     if store.is_remote:
         try:
-            listed_sizes = dict(store.list_objects())
+            listings = map_requests(
+                store.list_objects, _select_directories(paths), is_concurrent=True
+            )
+            listed_sizes = {name: size for listing in listings for name, size in listing}
         except MissingLocationError:
             return [None] * len(paths)
         except (ConfigurationError, StorageError):

@@ -1,5 +1,6 @@
 """Construction of obstore clients, which the stores of one bucket share within a process."""
 
+import math
 import os
 import re
 import threading
@@ -20,6 +21,7 @@ from exactstream.storage.base import StorageOptions
 from exactstream.storage.hedging import HedgePolicy
 from exactstream.storage.retry import MAX_BACKOFF_SECONDS
 from exactstream.storage.s3_config import S3Settings
+from exactstream.storage.throttle import Throttle
 from exactstream.storage.urls import StoreUrl
 from exactstream.storage.write_limiter import WriteLimiter
 from exactstream.threads import DaemonThreadPool
@@ -68,6 +70,8 @@ class Client:
         self._next_renewal_time = 0.0
         self.has_succeeded = False
         self.hedge_policy = HedgePolicy()
+        self.throttle = Throttle()
+        self._single_part_backend: Backend | None = None
         self.write_limiter = WriteLimiter() if url.service == "gcs" else None
         self.thread_pool = DaemonThreadPool(None, "request")
         try:
@@ -122,12 +126,30 @@ class Client:
             with suppress(Exception):  # A key file is being replaced. The next retry reads it.
                 self._create_backends()
 
-    def create_backend(self, *, is_multi_request: bool, timeout_multiplier: int = 1) -> Backend:
+    @property
+    def single_part_backend(self) -> Backend:
+        """Retries each request of an upload, except one that has timed out and needs more time."""
+        if self._single_part_backend is None:
+            seconds = self._options.request_timeout_seconds / 2
+            self._single_part_backend = self.create_backend(
+                is_multi_request=True, max_retry_seconds=seconds
+            )
+        return self._single_part_backend
+
+    def create_backend(
+        self,
+        *,
+        is_multi_request: bool,
+        timeout_multiplier: int = 1,
+        max_retry_seconds: float = math.inf,
+    ) -> Backend:
         """Return a new backend that waits `timeout_multiplier` times longer for a response."""
         retry_config: RetryConfig = {
             "max_retries": 10 if is_multi_request else 0,
             "retry_timeout": timedelta(
-                seconds=min(self._options.retry_timeout_seconds, _MAX_PART_RETRY_SECONDS)
+                seconds=min(
+                    self._options.retry_timeout_seconds, _MAX_PART_RETRY_SECONDS, max_retry_seconds
+                )
             ),
             "backoff": {"max_backoff": timedelta(seconds=MAX_BACKOFF_SECONDS)},
         }
@@ -145,6 +167,7 @@ class Client:
     def _create_backends(self) -> None:
         self.backend = self.create_backend(is_multi_request=False)
         self.multi_request_backend = self.create_backend(is_multi_request=True)
+        self._single_part_backend = None
 
     def _resolve_settings(self) -> tuple[Callable[..., Backend], Mapping[str, object]]:
         """Return obstore's constructor with the bucket bound, and the settings to pass to it."""

@@ -277,8 +277,14 @@ class RemoteStore(RetryingStore):
             confirm_write(backend, key, data, size, result["e_tag"], self._count_request)
 
         # Never hedged: the slower copy could overwrite a later write to the same name.
-        # A single part is retried here, where a timeout makes the next one longer.
-        self._run_upload(name, request_upload, min(size, part_size), is_multipart=size > part_size)
+        # A single part that times out is retried here, where the next timeout is longer.
+        self._run_upload(
+            name,
+            request_upload,
+            min(size, part_size),
+            is_multipart=size > part_size,
+            is_single_part=is_abortable and size <= part_size,
+        )
 
     def _run_upload(
         self,
@@ -287,6 +293,7 @@ class RemoteStore(RetryingStore):
         body_size: int,
         *,
         is_multipart: bool = False,
+        is_single_part: bool = False,
         hedge_bytes: int | None = None,
     ) -> Result:
         """Write `name` with `request`, which sends bodies of up to `body_size` bytes.
@@ -308,6 +315,8 @@ class RemoteStore(RetryingStore):
                 backend = client.create_backend(
                     is_multi_request=is_multipart, timeout_multiplier=multiplier
                 )
+            elif is_single_part:
+                backend = client.single_part_backend
             deadline = time.monotonic() + multiplier * self._options.request_timeout_seconds
             try:
                 return self._send_request(partial(request, backend), hedge_bytes, is_write=True)
@@ -376,6 +385,7 @@ class RemoteStore(RetryingStore):
         self, request: Callable[[], Result], hedge_bytes: int | None, *, is_write: bool = False
     ) -> Result:
         """Run one attempt. `hedge_bytes` is its transfer size, or None if it must not be hedged."""
+        (throttle := self._client.throttle).admit_request()
         self._count_request()
         try:
             is_enabled = self._options.hedge_requests
@@ -383,11 +393,13 @@ class RemoteStore(RetryingStore):
                 request, hedge_bytes if is_enabled else None, is_write=is_write
             )
         except Exception as error:
+            throttle.record_response(is_rejected=client_errors.get_http_status(error) == 429)
             if client_errors.is_absent_object_error(error):
                 self._client.has_succeeded = True
             elif client_errors.is_rejected_credential_error(error):
                 self._client.renew_credentials()
             raise
+        throttle.record_response(is_rejected=False)
         self._client.has_succeeded = True
         return result
 

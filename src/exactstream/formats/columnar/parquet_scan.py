@@ -1,13 +1,12 @@
 """Cuts a Parquet file into blocks: whole row groups, pages of the largest column, or a copy."""
 
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
 from itertools import accumulate, groupby, pairwise
 
 import pyarrow as pa
 
-from exactstream.errors import DataError
 from exactstream.formats.base import BlockRecord, FileScan, create_extent
+from exactstream.formats.columnar import hadoop_lz4
 from exactstream.formats.columnar import parquet_metadata as metadata
 from exactstream.formats.columnar.builder import (
     MAX_IN_PLACE_ROW_COUNT,
@@ -36,23 +35,7 @@ def scan_parquet(scan: FileScan) -> Iterator[BlockRecord]:
     with source.report_damage("Parquet"):
         footer, footer_bytes = metadata.read_footer(source)
         if footer.schema[1:] or any(group.row_count for group in footer.row_groups):
-            with _report_hadoop_lz4(footer):
-                yield from _ParquetScanner(scan, source, footer, footer_bytes).iterate_blocks()
-
-
-@contextmanager
-def _report_hadoop_lz4(footer: metadata.Footer) -> Iterator[None]:
-    """pyarrow calls a page corrupt if Hadoop has compressed it in several parts."""
-    try:
-        yield
-    except OSError as error:
-        codecs = {chunk.metadata.codec for group in footer.row_groups for chunk in group.chunks}
-        if metadata.HADOOP_LZ4 not in codecs or "Corrupt Lz4" not in str(error):
-            raise
-        raise DataError(
-            "pyarrow cannot decode a page of Parquet's deprecated LZ4 codec, which also fails for "
-            "large pages that are valid; write the file with another codec, such as lz4_raw or zstd"
-        ) from error
+            yield from _ParquetScanner(scan, source, footer, footer_bytes).iterate_blocks()
 
 
 class _RowCursor:
@@ -78,6 +61,8 @@ class _ParquetScanner:
     ) -> None:
         self._source = source
         self._is_copied = scan.copy_mode == "always" or metadata.has_writer_bug(source, footer)
+        self._has_divided_lz4 = hadoop_lz4.has_divided_blocks(source, footer)
+        self._is_copied |= self._has_divided_lz4
         self._row_groups = footer.row_groups
         self._columns = metadata.split_schema(footer)
         leaf_counts = [sum(not node.child_count for node in nodes) for nodes in self._columns]
@@ -195,6 +180,11 @@ class _ParquetScanner:
         row_size = (
             sum(self._get_column_sizes(group_index)) // self._row_groups[group_index].row_count
         )
-        for batch in iterate_batches(self._file, group_index, names, row_size):
+        file, group = self._file, self._row_groups[group_index]
+        if self._has_divided_lz4:
+            results = (hadoop_lz4.read_chunk(self._source, c.metadata) for c in group.chunks)
+            chunks, data = zip(*results, strict=True)
+            file, group_index = self._chunk_reader.open_chunks(chunks, data, group.row_count), 0
+        for batch in iterate_batches(file, group_index, names, row_size):
             # pyarrow also matches a name with a dot against the fields of struct columns.
             yield self._builder.normalize_batch(batch.select(names))
