@@ -28,7 +28,8 @@ def tokenize_in_upper_case(row):
 @pytest.fixture(scope="module", params=["", "--sequence-length 64"], ids=["rows", "packed"])
 def job(request, tmp_path_factory):
     """Steps 0 to 4 have a ramp, 5 to 9 exclusions and a filter, and the rest another transform."""
-    job = ConsumeJob(tmp_path_factory.mktemp("job")).generate_source("web").generate_source("code")
+    job = ConsumeJob(tmp_path_factory.mktemp("job"))
+    job.generate_source("web").generate_source("code", seed=1)
     job.is_packed = bool(request.param)
     weights = {"web": "0:3,7:1", "code": "0:0,2:1"}
     options = (

@@ -1,6 +1,5 @@
 """Exclusions, filters and subsets together with resizes, replicas and token files."""
 
-import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from itertools import chain, islice
@@ -97,7 +96,10 @@ def test_token_files_need_no_transform_beside_a_source_with_one(tmp_path):
     np.save(tmp_path / "tokens/part.npy", token_ids * (token_ids % 10 > 0))
     options, index_location = TokenFileOptions(eos_token_id=0), tmp_path / "token-index"
     build_index(tmp_path / "tokens", index_location, token_files=options)
-    copy_directory = shutil.copytree(tmp_path / "tokens", tmp_path / "copy")
+    (copy_directory := tmp_path / "copy").mkdir()
+    np.save(
+        copy_directory / "part.npy", np.where(token_ids > 1000, token_ids, 1) * (token_ids % 10 > 0)
+    )
     build_index(copy_directory, tmp_path / "copy-index", token_files=options)
     sources = {
         "filtered": Source(index_location, filter=lambda row: row["token_ids"][0] < 1000),

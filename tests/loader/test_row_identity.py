@@ -167,8 +167,13 @@ def test_exclusions_apply_to_every_source(second_index, history):
 def test_a_copy_of_the_corpus_shares_exclusions_only_through_previous_index(previous_index):
     create_web_index()
     build_index(shutil.copytree("data", "data-copy"), "copy-index", previous_index=previous_index)
-    keys = run_job({"web": Source("index", excluded_row_ids=[7]), "copy": Source("copy-index")})
-    assert (keys["m/6"], keys["m/7"]) == (2, 0 if previous_index else 1)
+    sources = {"web": Source("index", excluded_row_ids=[7]), "copy": Source("copy-index")}
+    if not previous_index:
+        with pytest.raises(ConfigurationError, match=r"excluded_row_ids: 7$"):
+            run_job(sources)
+        sources["copy"] = Source("copy-index", excluded_row_ids=[7])
+    keys = run_job(sources)
+    assert (keys["m/6"], keys["m/7"]) == (2, 0)
 
 
 def test_sources_of_a_checkpoint_keep_exclusions_that_were_not_shared(monkeypatch):
@@ -176,7 +181,8 @@ def test_sources_of_a_checkpoint_keep_exclusions_that_were_not_shared(monkeypatc
     create_web_index()
     sources = {name: Source("index", excluded_paths=[f"{name}.jsonl"]) for name in "mn"}
     with monkeypatch.context() as patches:
-        patches.setattr("exactstream.runtime.corpora._Corpus._may_share_files", lambda *_: False)
+        patches.setattr("exactstream.runtime.corpora._Corpus._is_same_corpus", lambda *_: False)
+        patches.setattr("exactstream.runtime.corpora.check_equal_files", lambda *_: None)
         keys = run_job(sources, 1)
     row_id = next(index for index in range(40) if f"m/{index}" not in keys)
     sources["n"] = Source("index", excluded_row_ids=[row_id])

@@ -36,10 +36,14 @@ class ConsumeJob:
         self.index_locations = {}
         self.bad_row_ids = {}
 
-    def generate_source(self, name="default", row_count=500, bad_row_fraction=0.03):
+    def generate_source(self, name="default", row_count=500, bad_row_fraction=0.03, seed=0):
         data_directory = self.directory / f"{name}-data"
         self.bad_row_ids[name] = generate_corpus(
-            data_directory, row_count=row_count, shard_count=5, bad_row_fraction=bad_row_fraction
+            data_directory,
+            row_count=row_count,
+            shard_count=5,
+            bad_row_fraction=bad_row_fraction,
+            seed=seed,
         )
         return self.index_source(data_directory, name)
 

@@ -55,6 +55,7 @@ def check_equal_files(
         raise ConfigurationError(
             f"its file {pairs[0][0]!r} equals {pairs[0][1]!r} of source {other_name!r}, whose "
             "excluded rows it would deliver. To keep the file in this source only, index the other "
-            f"without it. Otherwise add {sorted(dict(pairs))[:10]} to excluded_paths, or these IDs "
+            "without it. To divide its rows, use filter. "
+            f"Otherwise add {sorted(dict(pairs))[:10]} to excluded_paths, or these IDs "
             "to excluded_row_ids: " + ", ".join(map(str, row_ids))
         )
