@@ -5,7 +5,7 @@ import threading
 
 import pytest
 
-from exactstream import Loader, LoaderOptions, TimeoutOptions, TransformOptions, build_index
+from exactstream import Loader, LoaderOptions, Source, TimeoutOptions, TransformOptions, build_index
 from exactstream.errors import TransformError
 from exactstream.order.events import SummaryRequest
 from exactstream.pipeline.pipeline import Pipeline
@@ -20,7 +20,7 @@ def transform_row(row):
     return row
 
 
-def check_job_raises(tmp_path, transform, has_reached_row):
+def check_job_raises(tmp_path, transform, has_reached_row, **changes):
     (tmp_path / "data").mkdir()
     (tmp_path / "data/rows.jsonl").write_text("\n".join(json.dumps({"id": i}) for i in range(400)))
     build_index(tmp_path / "data", tmp_path / "index")
@@ -35,7 +35,7 @@ def check_job_raises(tmp_path, transform, has_reached_row):
         "options": LoaderOptions(
             timeouts=TimeoutOptions(peer_seconds=20), transform=TransformOptions(process_count=0)
         ),
-    }
+    } | changes
     loaders = [
         Loader(**arguments, rank=rank, prefetch_rows=count) for rank, count in enumerate((4, 100))
     ]
@@ -68,4 +68,7 @@ def test_rebalance_that_starts_during_the_failing_call_gets_its_error(tmp_path, 
         return transform_row(row)
 
     monkeypatch.setattr(Pipeline, "handle_event", record_event)
-    check_job_raises(tmp_path, fail_after_request, is_in_call.is_set)
+    # Rank 1 can confirm no failure during its call, so exclusions shorten split 0 instead.
+    source = Source(tmp_path / "index", excluded_row_ids=range(40, 135))
+    changes = {"index_location": source, "max_bad_row_fraction": 0}
+    check_job_raises(tmp_path, fail_after_request, is_in_call.is_set, **changes)

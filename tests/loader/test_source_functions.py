@@ -85,7 +85,7 @@ def test_filtered_rows_do_not_vouch_for_a_faulty_host(tmp_path):
     def transform(row):
         calls.append(row)
         if len(calls) > 200:
-            raise RuntimeError("the device is lost")
+            raise ValueError("the device is lost")
 
     source = Source(create_corpus(tmp_path, 6000), filter=keep_every_tenth_row)
     options = LoaderOptions(transform=TransformOptions(process_count=0, retry_count=0))
