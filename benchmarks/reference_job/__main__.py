@@ -78,6 +78,13 @@ def parse_arguments() -> argparse.Namespace:
         help=f"a step takes {STEP_SECONDS} s, for lost time, or follows each batch, for goodput",
     )
     add(
+        "--overlap-seconds",
+        type=float,
+        default=0,
+        help="the loop continues this long before a step ends, as it does while an accelerator "
+        "runs its queued kernels, so that shorter delays cost nothing (default: 0)",
+    )
+    add(
         "--setups",
         nargs="+",
         choices=SETUPS,
@@ -166,6 +173,7 @@ def create_job(arguments: argparse.Namespace, checkout: Path, setup_name: str) -
         arguments.step_model,
         arguments.sequence_length,
         arguments.tokenizer,
+        arguments.overlap_seconds,
     )
 
 

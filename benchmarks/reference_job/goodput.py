@@ -87,8 +87,8 @@ def _compute_step_seconds(log: LaunchLog) -> np.ndarray:
         typical_delay = np.median(np.maximum.reduceat(call_delays, first_ranks))
         call_delays = call_delays.clip(max=typical_delay)
         harness, expected_delay = (
-            (call_delays - slacks).max(),
-            (call_delays + call_seconds - slacks).max(),
+            (call_delays.clip(0) - slacks).max(),
+            ((call_delays + call_seconds).clip(0) - slacks).max(),
         )
         most_items = np.ceil(log.batches[:, index, 0].mean())
         least = max(mean, most_items * releases[:, index, 1].min(), releases[:, index, 2].max())
@@ -112,7 +112,8 @@ def compute_time_budget(log: LaunchLog, discarded_step: float = np.inf) -> TimeB
     seconds = _compute_step_seconds(log)
     kept = TimeBudget(*seconds[log.delivered_steps < discarded_step].sum(axis=0))
     total = TimeBudget(*seconds.sum(axis=0))
-    last_waits = _divide_wait(log, log.steps.stop, compute_waits(log)[1][len(seconds) :].sum())
+    last_seconds = compute_waits(log)[1][len(seconds) :].sum() - log.job.overlap_seconds
+    last_waits = _divide_wait(log, log.steps.stop, max(0, last_seconds))
     loader, checkpoint = np.add((total.loader, total.checkpoint), last_waits)
     return kept._replace(
         loader=loader,

@@ -70,6 +70,7 @@ class Job(NamedTuple):
     step_model: str = "fixed"
     sequence_length: int = SEQUENCE_LENGTH
     tokenizer_name: str = "gpt2"
+    overlap_seconds: float = 0
     fork_count: int = 0
     transform_number: int = 0
     excluded_paths: tuple[str, ...] = ()

@@ -81,7 +81,8 @@ def run_worker(job_fields: list, pool_directory: str, log_path: str, barrier_add
         step, save_time = batch.step + 1, time.perf_counter()
         loader.save_checkpoint(after_batch=batch).add_done_callback(record_outcome)
 
-    def run_step(batch, call_time: float) -> None:
+    def run_step(batch, call_time: float, start_time: float) -> float:
+        """Return the step's release time. Its compute starts at `start_time` at the earliest."""
         microbatches = list_microbatches(batch, job)
         arrival_time = time.time()
         values = (arrival_time, arrival_time - call_time)
@@ -89,7 +90,7 @@ def run_worker(job_fields: list, pool_directory: str, log_path: str, barrier_add
         costs = [[compute_item_seconds(row, job.variant) for row in rows] for rows in microbatches]
         durations = list(map(sum, costs)) if job.step_model == "batch" else [STEP_SECONDS]
         try:
-            release_time = barrier.get_release_time(arrival_time, durations)
+            release_time = barrier.get_release_time(max(start_time, arrival_time), durations)
         except ConnectionError:
             os._exit(0)  # Another rank was killed or has failed, which its own exit code shows.
         # All ranks have their batches by now, so that the digests delay no call of `next`.
@@ -98,15 +99,16 @@ def run_worker(job_fields: list, pool_directory: str, log_path: str, barrier_add
             encode_record(records.RELEASE_RECORD, batch.step, release_time, *extremes)
             + encode_batch(batch, job, microbatches, durations)
         )
-        time.sleep(max(0, release_time - time.time()))
+        time.sleep(max(0, release_time - job.overlap_seconds - time.time()))
+        return release_time
 
     with module.create_loader(job, pool_directory) as loader:
         first_step = loader.resumed_checkpoint.step if loader.resumed_checkpoint else 0
         start_values = (import_time, time.time(), loader.split_count)
         log_file.write(encode_record(records.START_RECORD, first_step, *start_values))
-        call_time = time.time()
+        call_time = release_time = time.time()
         for batch in loader:
-            run_step(batch, call_time)
+            release_time = run_step(batch, call_time, release_time)
             log_file.write(encode_record(records.CALL_RECORD, batch.step + 1, time.time()))
             call_time = time.time()
             if batch.is_last_in_epoch or (batch.step + 1) % job.setup.checkpoint_interval == 0:
