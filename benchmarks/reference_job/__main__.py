@@ -20,7 +20,13 @@ from benchmarks.harness.processes import REPOSITORY_DIRECTORY
 from benchmarks.harness.transforms import prepare_environment
 from benchmarks.reference_job.corpus import FORMAT_NAMES, DocumentPool, upload_shards
 from benchmarks.reference_job.goodput import print_goodput
-from benchmarks.reference_job.job import SEQUENCE_LENGTH, SETUPS, STEP_SECONDS, Job
+from benchmarks.reference_job.job import (
+    CHECKPOINT_INTERVAL,
+    SEQUENCE_LENGTH,
+    SETUPS,
+    STEP_SECONDS,
+    Job,
+)
 from benchmarks.reference_job.launcher import run_launch
 from benchmarks.reference_job.logs import read_logs, upload_logs
 from benchmarks.reference_job.machine import Machine
@@ -91,6 +97,7 @@ def parse_arguments() -> argparse.Namespace:
         default=["default"],
         help="each runs its own job, with the only checkout or with that at the same index",
     )
+    add("--checkpoint-interval", type=int, default=CHECKPOINT_INTERVAL, help="in steps")
     add("--epoch-count", type=int, help="of the main source (default: the job never ends)")
     add(
         "--launches",
@@ -174,6 +181,7 @@ def create_job(arguments: argparse.Namespace, checkout: Path, setup_name: str) -
         arguments.sequence_length,
         arguments.tokenizer,
         arguments.overlap_seconds,
+        arguments.checkpoint_interval,
     )
 
 

@@ -62,7 +62,7 @@ def compute_least_microbatch_seconds(token_counts, world_size: int, max_tokens: 
 
 def _divide_wait(log: LaunchLog, step: int, seconds: float) -> tuple[float, float]:
     """Return the parts of `TimeBudget.loader` and `TimeBudget.checkpoint`."""
-    return (seconds, 0) if step % log.job.setup.checkpoint_interval else (0, seconds)
+    return (seconds, 0) if step % log.job.checkpoint_interval else (0, seconds)
 
 
 def _compute_step_seconds(log: LaunchLog) -> np.ndarray:
@@ -100,7 +100,9 @@ def _compute_step_seconds(log: LaunchLog) -> np.ndarray:
         if max_tokens := job.max_microbatch_tokens:
             least = max(least, compute_least_microbatch_seconds(counts, world_size, max_tokens))
         waits = _divide_wait(log, log.delivered_steps[index], expected_delay - harness)
-        delays = (*waits, harness, delay - expected_delay, 0) if index else (0, 0, 0, 0, delay)
+        delays = (
+            (*waits, harness, max(0, delay - expected_delay), 0) if index else (0, 0, 0, 0, delay)
+        )
         rows.append((useful, max(0, mean - useful), compute - mean, *delays, least))
     return np.reshape(rows, (-1, len(TimeBudget._fields)))
 

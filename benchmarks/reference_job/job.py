@@ -37,7 +37,6 @@ class Setup(NamedTuple):
     is_balanced: bool = True
     unit: str | None = None
     microbatch_size: int | None = None
-    checkpoint_interval: int = CHECKPOINT_INTERVAL
 
 
 SETUPS = {
@@ -48,11 +47,8 @@ SETUPS = {
     "fragments-1": Setup("in microbatches of one sequence", unit="fragment", microbatch_size=1),
     "fragments-2": Setup("in microbatches of two sequences", unit="fragment", microbatch_size=2),
     "null": Setup("a loader that costs nothing, which shows the harness's own loss", "null"),
-    # Zephon's checkpoint blocks all ranks, so that it gains from a longer interval.
-    "zephon": Setup("Zephon, with the same steps at any W", "zephon", checkpoint_interval=50),
-    "zephon-even": Setup(
-        "Zephon, with equally many sequences a rank", "zephon", True, checkpoint_interval=50
-    ),
+    "zephon": Setup("Zephon, with the same steps at any W", "zephon"),
+    "zephon-even": Setup("Zephon, with equally many sequences a rank", "zephon", is_elastic=True),
 }
 
 
@@ -71,6 +67,7 @@ class Job(NamedTuple):
     sequence_length: int = SEQUENCE_LENGTH
     tokenizer_name: str = "gpt2"
     overlap_seconds: float = 0
+    checkpoint_interval: int = CHECKPOINT_INTERVAL
     fork_count: int = 0
     transform_number: int = 0
     excluded_paths: tuple[str, ...] = ()

@@ -11,6 +11,7 @@ BATCH_RECORD = 4  # Item count, global item count, is last in epoch, phase, padd
 COMMIT_RECORD = 5  # The seconds from `save_checkpoint` to its outcome; whether that is a commit.
 MICROBATCH_RECORD = 6  # The seconds of its compute; its tokens, with padding.
 RELEASE_RECORD = 7  # The barrier's release time; the seconds of the cheapest and costliest item.
+EXCHANGE_RECORD = 8  # The bytes received from other ranks so far; the coordinator's part of them.
 _RECORD = struct.Struct(f"{LOG_COLUMN_COUNT}d")
 
 

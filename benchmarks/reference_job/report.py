@@ -124,7 +124,7 @@ def _describe_commits(log: LaunchLog) -> str:
     text = f"{format_number(max(seconds))} of {len(seconds)}" if seconds else "none"
     if failure_count := len(np.unique(records[records[:, 2] == 0, 0])):
         text += f", {failure_count} failed"
-    is_save = calls[:, 0] % log.job.setup.checkpoint_interval == 0
+    is_save = calls[:, 0] % log.job.checkpoint_interval == 0
     is_pending = is_save & ~np.isin(calls[:, 0], records[:, 0])
     if (save_time := calls[is_pending, 1].min(initial=np.inf)) < log.end_time:
         text += f", killed {format_number(log.end_time - save_time)} s into one"

@@ -17,6 +17,8 @@ from benchmarks.reference_job.records import encode_record
 from benchmarks.reference_job.step_barrier import StepBarrier
 from benchmarks.reference_job.step_model import compute_item_seconds
 
+_METRICS_INTERVAL = 10
+
 
 def compute_token_digest(token_ids: np.ndarray, token_offset: int) -> int:
     """Return a position-weighted sum of the tokens that start at `token_offset` in their row."""
@@ -99,6 +101,10 @@ def run_worker(job_fields: list, pool_directory: str, log_path: str, barrier_add
             encode_record(records.RELEASE_RECORD, batch.step, release_time, *extremes)
             + encode_batch(batch, job, microbatches, durations)
         )
+        if batch.step % _METRICS_INTERVAL == 0 and job.setup.loader_name == "exactstream":
+            metrics = loader.get_metrics()  # Release 0.2 has no exchange.
+            counts = [getattr(metrics, f"{name}_byte_count", 0) for name in ("received", "relayed")]
+            log_file.write(encode_record(records.EXCHANGE_RECORD, batch.step, *counts))
         time.sleep(max(0, release_time - job.overlap_seconds - time.time()))
         return release_time
 
@@ -111,7 +117,7 @@ def run_worker(job_fields: list, pool_directory: str, log_path: str, barrier_add
             release_time = run_step(batch, call_time, release_time)
             log_file.write(encode_record(records.CALL_RECORD, batch.step + 1, time.time()))
             call_time = time.time()
-            if batch.is_last_in_epoch or (batch.step + 1) % job.setup.checkpoint_interval == 0:
+            if batch.is_last_in_epoch or (batch.step + 1) % job.checkpoint_interval == 0:
                 save_checkpoint(batch)
 
 
