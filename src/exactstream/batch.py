@@ -2,10 +2,12 @@
 
 from collections.abc import Callable, Iterator
 from copy import deepcopy
-from dataclasses import KW_ONLY, dataclass
+from dataclasses import KW_ONLY, dataclass, replace
 from functools import cached_property
 from itertools import pairwise, starmap
 from typing import Any, NamedTuple
+
+import numpy as np
 
 from exactstream.errors import ConfigurationError
 from exactstream.options import BalanceOptions
@@ -100,6 +102,13 @@ class BatchFormat(NamedTuple):
             collate = collate.collate
         shift_labels = collate.shift_labels if isinstance(collate, PackedCollator) else None
         return cls(balance, size, shift_labels, padding_item)
+
+    def create_padding(self, step: Step) -> PackedSequence:
+        """Return `padding_item` with the transform's fields, which a model can require."""
+        assert self.padding_item and step.summary
+        length, field_types = len(self.padding_item.token_ids), step.summary.field_types
+        fields = {name: np.zeros(length, dtype) for name, dtype in field_types.items()}
+        return replace(self.padding_item, fields=fields)
 
     def choose_microbatch_size(self, requested_size: int | None) -> int | None:
         """Return None for the microbatches of `balance`."""
@@ -252,11 +261,12 @@ def collate_rows(collate: Callable[[list[Any]], Any], step: Step, batch_format: 
     if size := batch_format.microbatch_size:
         slices = _list_slices(step, size)
         return _CollatedMicrobatches([collate(step.items[row_slice]) for row_slice in slices])
-    # Every rank must run every forward pass, so a `PackedCollator` gets padding instead of no rows.
-    padding = [] if batch_format.shift_labels is None else [batch_format.padding_item]
 
     def collate_slice(row_slice: slice) -> Any:
-        rows = step.items[row_slice] or list(filter(None, padding))  # `collate` may sort its list.
+        rows = step.items[row_slice]  # A copy, because `collate` may sort its list.
+        # Every rank must run every forward pass, so a `PackedCollator` gets padding for no rows.
+        if not rows and batch_format.shift_labels is not None and batch_format.padding_item:
+            rows = [batch_format.create_padding(step)]
         return collate(rows) if rows else None
 
     if batch_format.balance and batch_format.balance.max_microbatch_tokens:

@@ -42,7 +42,8 @@ class PackedCollator:
             variable-length kernels of linear attention require. The fragments of
             `BalanceOptions(unit="fragment")` are always concatenated.
         pad_to_multiple_of: A concatenated batch ends with the padding that makes its token count a
-            multiple of this. With `max_microbatch_tokens`, that limit gives a fixed shape.
+            multiple of this. With `max_microbatch_tokens`, that limit gives a fixed shape. The
+            padding's segments are no longer than the longest item.
         return_tensors: "pt" for PyTorch tensors, or "np" for NumPy arrays.
 
     Example:
@@ -77,8 +78,11 @@ class PackedCollator:
         lengths = [len(sequence.token_ids) for sequence in sequences]
         is_flat = self.flatten or any(type(sequence) is PackedFragment for sequence in sequences)
         if is_flat and (padding_count := -sum(lengths) % self.pad_to_multiple_of):
-            sequences = [*sequences, PackedSequence.create_padding(padding_count)]
-            lengths.append(padding_count)
+            # A longer segment could exceed the model's positions, and its attention is quadratic.
+            size = max(lengths)
+            sizes = [min(size, count) for count in range(padding_count, 0, -size)]
+            sequences = [*sequences, *map(PackedSequence.create_padding, sizes)]
+            lengths += sizes
         arrays, is_start = _concatenate_sequences(sequences)
         arrays["labels"][is_start] = IGNORED_LABEL
         if self.shift_labels:

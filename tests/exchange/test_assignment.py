@@ -137,6 +137,19 @@ def test_flat_batches_can_have_a_fixed_shape(arguments):
     assert shapes == {(1, 48)}
 
 
+def test_padding_has_the_fields_and_positions_of_real_microbatches(arguments):
+    collate = PackedCollator(shift_labels=True, pad_to_multiple_of=256, return_tensors="np")
+    arguments |= {"packing": PACKING, "transform": tokenize_row_with_mask, "collate": collate}
+    arguments |= {"options": IN_TRAINER, "balance": FRAGMENTS, "global_batch_size": 1}
+    rank_batches = run_ranks(5, lambda loader: list(islice(loader, 4)), **arguments)
+    assert not all(batches[0].rows for batches in rank_batches)
+    for batch in (batch for batches in rank_batches for batch in batches):
+        loss_mask = batch.collated["loss_mask"]
+        assert (loss_mask.shape, loss_mask.dtype) == ((1, 256), bool)
+        assert batch.collated["position_ids"].max() < PACKING.sequence_length
+        assert batch.rows or (batch.collated["labels"] == -100).all()
+
+
 def test_batches_depend_on_neither_the_resume_nor_the_prefetch(arguments):
     arguments |= {"packing": PACKING, "transform": tokenize_row, "options": IN_TRAINER}
     arguments["balance"] = FRAGMENTS

@@ -35,6 +35,7 @@ from exactstream.exchange.messages import (
     StepPlan,
 )
 from exactstream.exchange.peers import PeerClient, PeerServer
+from exactstream.order.packing import get_field_types
 from exactstream.order.shuffle import IntArray
 from exactstream.order.steps import ROW_ID, SOURCE_EPOCH, SOURCE_INDEX, StepSummary
 from exactstream.threads import DaemonThreadPool
@@ -112,7 +113,8 @@ class ItemExchange:
             self._owned_items[items.step], self._unplanned[items.step] = items, future
         is_reporter = self._context.replica_index == 0
         reports = [(i.step, i.records.tobytes() if is_reporter else b"") for i, _ in steps]
-        self._context.send_message(ItemReport(self._address, reports))
+        field_types = get_field_types(value for items, _ in steps for value in items.values)
+        self._context.send_message(ItemReport(self._address, reports, field_types))
         self._fail_unplanned_steps()
 
     def handle_message(self, message: ExchangeEvent) -> None:

@@ -1,6 +1,6 @@
 """What a worker's `ItemExchange` and the run's `ExchangePlanner` tell each other."""
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from exactstream.order.events import Message
 from exactstream.order.steps import StepSummary
@@ -18,6 +18,7 @@ class ItemReport(Message, frozen=True):
     address: PeerAddress
     # Each step, with its `ITEM_RECORD` array. Only the first replica of a rank sends the arrays.
     steps: list[tuple[int, bytes]]
+    field_types: dict[str, str] = field(default_factory=dict)  # The dtypes of its packed items.
 
 
 class StepPlan(Struct, frozen=True, array_like=True):

@@ -47,6 +47,7 @@ class ExchangePlanner:
         self._send_message = send_message
         self._addresses: dict[int, PeerAddress] = {}
         self._reports: defaultdict[int, dict[int, bytes]] = defaultdict(dict)  # By step and worker.
+        self._field_types: dict[str, str] = {}
         self._report_stop_steps = [0] * worker_count
         self._receipt_steps = dict.fromkeys(range(worker_count), 0)  # Of those that still train.
         self._receipt_step_counts = Counter({0: worker_count})
@@ -106,6 +107,7 @@ class ExchangePlanner:
 
     def _add_report(self, worker: int, report: ItemReport) -> None:
         self._addresses[worker] = report.address
+        self._field_types |= report.field_types
         steps = []
         for step, records in report.steps:
             self._reports[step][worker] = records
@@ -141,6 +143,7 @@ class ExchangePlanner:
         indices, microbatches, offsets, summary = assign_step(
             records, self._split_count, self._world_size, self._balance
         )
+        summary = replace(summary, field_types=dict(self._field_types))
         owners = np.arange(self._world_size).repeat(counts)[indices]
         columns = (owners, records["slot"][indices], records["fragment"][indices], microbatches)
         items = np.stack(columns, axis=1, dtype="<i8")

@@ -1,6 +1,6 @@
 """Fixed-length token sequences, and how they are built from parts of rows."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise, repeat
 from typing import Any, NamedTuple
@@ -56,6 +56,12 @@ class PackedFragment(PackedSequence):
     """The part of one row in a sequence, without padding. `PackedCollator` concatenates these."""
 
     __slots__ = ()
+
+
+def get_field_types(items: Iterable[object]) -> dict[str, str]:
+    """Return the dtype of each field of those `items` that are packed."""
+    sequences = (item for item in items if isinstance(item, PackedSequence))
+    return {name: values.dtype.str for s in sequences for name, values in s.fields.items()}
 
 
 def split_sequence(sequence: PackedSequence) -> list[PackedFragment]:

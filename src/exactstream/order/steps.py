@@ -41,6 +41,7 @@ class StepSummary(Struct, frozen=True, array_like=True):
         next_target_count: Those that count in addition if the collator shifts them.
         mean_cost: That of all items, divided by the world size.
         max_cost: The sum, over the microbatches, of the costliest rank's.
+        field_types: The dtype of each field of the run's packed items so far, for padding.
     """
 
     item_count: int
@@ -50,6 +51,7 @@ class StepSummary(Struct, frozen=True, array_like=True):
     next_target_count: int
     mean_cost: float
     max_cost: float
+    field_types: dict[str, str] = {}
 
 
 @dataclass(slots=True, eq=False)

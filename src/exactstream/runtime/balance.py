@@ -13,6 +13,9 @@ from exactstream.order.packing import PackedFragment, PackedSequence
 from exactstream.order.state import PackingSettings
 from exactstream.validation import check_type
 
+# `pad_to_multiple_of` adds segments of this length, and a CUDA grid holds at most 65,535 of them.
+_PADDING_FRAGMENT_LENGTH = 128
+
 logger = logging.getLogger(__name__)
 
 
@@ -57,7 +60,9 @@ def create_padding_item(
     if not (balance and packing):
         return None
     if balance.unit == "fragment":
-        return PackedFragment(np.full(2, packing.padding_token_id, np.int32), [0], [], [], 2)
+        length = min(packing.sequence_length, _PADDING_FRAGMENT_LENGTH)
+        token_ids = np.full(length, packing.padding_token_id, np.int32)
+        return PackedFragment(token_ids, [0], [], [], length)
     return PackedSequence.create_padding(packing.sequence_length, packing.padding_token_id)
 
 
