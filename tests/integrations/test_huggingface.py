@@ -382,7 +382,7 @@ def test_padding_microbatch_with_labels_that_are_no_tensor(create_trainer, small
             for microbatch in super()._collate_microbatches(batch):
                 microbatch.inputs["labels"] = [{"boxes": torch.ones(1, 4)}]
                 yield microbatch
-            yield microbatch._replace(mean_loss_weight=0)
+            yield microbatch._replace(mean_loss_weight=0, has_rows=False)
 
         def compute_loss(self, model, inputs, **arguments):
             return model(inputs["input_ids"])["loss"]

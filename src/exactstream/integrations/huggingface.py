@@ -10,15 +10,19 @@ from typing import Any, NamedTuple, cast
 
 import torch
 from torch.optim.lr_scheduler import ReduceLROnPlateau
-from transformers import GenerationMixin, Trainer, optimization
+from transformers import Trainer, optimization
 from transformers.trainer import TRAINER_STATE_NAME
 from transformers.trainer_jit_checkpoint import JITCheckpointCallback
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR, IntervalStrategy, SaveStrategy
 
-from exactstream.batch import Batch
+from exactstream.batch import Batch, Microbatch
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.attributes import override_attribute
-from exactstream.integrations.huggingface_boundaries import check_document_boundaries
+from exactstream.integrations.huggingface_boundaries import (
+    check_document_boundaries,
+    check_fragment_boundaries,
+    find_language_model,
+)
 from exactstream.integrations.huggingface_checkpoints import (
     STATE_KEY,
     LastCheckpointPath,
@@ -32,6 +36,8 @@ from exactstream.integrations.trainer_state import (
     SavedState,
     WrongModelError,
     get_loader_state,
+    get_sequence_length,
+    has_fragments,
     mark_model_saved,
     open_training_loader,
     resume_loader,
@@ -39,6 +45,7 @@ from exactstream.integrations.trainer_state import (
 )
 from exactstream.loader import Loader
 from exactstream.order.token_fields import IGNORED_LABEL
+from exactstream.packed_collator import PackedCollator, count_targets
 
 __all__ = ["LoaderTrainer", "find_last_checkpoint"]
 
@@ -47,7 +54,8 @@ logger = logging.getLogger(__name__)
 
 class _WeightedInputs(NamedTuple):
     inputs: Any
-    mean_loss_weight: float  # 0 for a microbatch of padding.
+    mean_loss_weight: float
+    has_rows: bool  # False for a microbatch of padding.
 
 
 class _StepInputs(dict[str, torch.Tensor]):
@@ -57,7 +65,7 @@ class _StepInputs(dict[str, torch.Tensor]):
         self.microbatches = microbatches
         for name in counted_names:
             if name in microbatches[0].inputs:
-                parts = [inputs[name][: None if weight else 0] for inputs, weight in microbatches]
+                parts = [m.inputs[name][: None if m.has_rows else 0] for m in microbatches]
                 self[name] = torch.cat([part.flatten() for part in parts])
 
 
@@ -95,15 +103,17 @@ class LoaderTrainer(Trainer):
 
     The loader's `global_batch_size` sets the rows of an optimizer step. Each process accumulates
     its share in microbatches of up to `per_device_train_batch_size` rows, built by
-    `data_collator`. The loader resumes from the trainer's checkpoint. Only a job that has saved
-    no model starts without one.
+    `data_collator`. With fragments or `max_microbatch_tokens`, the loader's `balance` sets the
+    microbatches instead. The loader resumes from the trainer's checkpoint. Only a job that has
+    saved no model starts without one.
 
     Args:
         create_loader: Returns a loader with a `checkpoint_location`. `train` calls it.
         padding_row: A synthetic row for a microbatch in which this process has no rows. Its loss
-            is multiplied by 0.
+            is multiplied by 0. A loader with `packing` and `balance` has a default.
         allow_cross_document_attention: Whether to accept a language model of transformers that
-            ignores the boundaries from `PackedCollator`, as Mamba and BLOOM do.
+            ignores the boundaries from `PackedCollator`, as Mamba and BLOOM do. Fragments are
+            refused for such a model in any case.
 
     Attributes:
         current_batch: The batch of the current step, for callbacks.
@@ -113,7 +123,7 @@ class LoaderTrainer(Trainer):
         self,
         *args: Any,
         create_loader: Callable[[], Loader],
-        padding_row: Any,
+        padding_row: Any = None,
         allow_cross_document_attention: bool = False,
         **kwargs: Any,
     ) -> None:
@@ -123,13 +133,8 @@ class LoaderTrainer(Trainer):
         self.current_batch: Batch | None = None
         self._create_loader = create_loader
         self._padding_row = padding_row
-        # Other models have an unknown signature. With context parallelism, a whole sequence may not
-        # fit on one device.
-        self._needs_boundary_check = (
-            not allow_cross_document_attention
-            and any(isinstance(m, GenerationMixin) for m in cast(Any, self.model).modules())
-            and self.get_cp_size() == 1
-        )
+        self._allows_cross_document_attention = allow_cross_document_attention
+        self._needs_boundary_check = find_language_model(cast(Any, self.model)) is not None
         self._loader: Loader | None = None
         self._cleanup = ExitStack()
         self._loss_weight: float | None = None  # Of the microbatch in training.
@@ -201,8 +206,7 @@ class LoaderTrainer(Trainer):
         self._applied_batch, self.current_batch = self._get_applied_batch(), batch
         self._global_step_at_fetch = self.state.global_step
         microbatches = list(self._collate_microbatches(batch))
-        counted = (inputs if weight else _ignore_labels(inputs) for inputs, weight in microbatches)
-        label_count = self._count_labels(list(counted), device)
+        label_count = self._count_step_labels(batch, microbatches, device)
         counted_names = [getattr(self.model, "main_input_name", "input_ids"), "attention_mask"]
         return [_StepInputs(microbatches, counted_names)], label_count
 
@@ -210,26 +214,53 @@ class LoaderTrainer(Trainer):
         self, model: torch.nn.Module, inputs: Any, num_items_in_batch: Any = None
     ) -> torch.Tensor:
         """Run the forward and backward pass of each microbatch of a step."""
-        first_inputs = inputs.microbatches[0].inputs
-        if self._needs_boundary_check and "cu_seq_lens_q" in first_inputs:
-            check_document_boundaries(model, first_inputs["input_ids"].shape, self._prepare_inputs)
-            self._needs_boundary_check = False
+        if self._needs_boundary_check:
+            self._check_boundaries(model, inputs.microbatches[0].inputs)
         is_static = getattr(model, "static_graph", False)  # DDP then fails in a first `no_sync`.
         always_synchronizes = self.is_deepspeed_enabled or self.is_fsdp_enabled or is_static
         losses = []
-        for index, (microbatch, weight) in enumerate(inputs.microbatches, start=1):
+        for index, microbatch in enumerate(inputs.microbatches, start=1):
             is_last = index == len(inputs.microbatches)
             synchronizes = always_synchronizes or is_last
             self.accelerator.sync_gradients = is_last  # DeepSpeed steps in `backward` if it is set.
-            self._loss_weight, count = self._weigh_microbatch(
-                microbatch, weight, num_items_in_batch
-            )
+            self._loss_weight, count = self._weigh_microbatch(microbatch, num_items_in_batch)
             try:
                 with nullcontext() if synchronizes else self.accelerator.no_sync(model):
-                    losses.append(super().training_step(model, microbatch, count))
+                    losses.append(super().training_step(model, microbatch.inputs, count))
             finally:
                 self._loss_weight = None
         return torch.stack(losses).sum()
+
+    def _check_boundaries(self, model: torch.nn.Module, inputs: Any) -> None:
+        length = get_sequence_length(loader := self._get_loader())
+        if length and has_fragments(loader):
+            check_fragment_boundaries(model, length, self._prepare_inputs)
+        elif self._allows_cross_document_attention or "cu_seq_lens_q" not in inputs:
+            return
+        elif self.get_cp_size() == 1:  # Otherwise a whole sequence may not fit on one device.
+            row_count, token_count = inputs["input_ids"].shape
+            # A flat batch can have more tokens than the model has positions.
+            shape = torch.Size([row_count, min(token_count, length or token_count)])
+            check_document_boundaries(model, shape, self._prepare_inputs)
+        self._needs_boundary_check = False
+
+    def _count_step_labels(
+        self, batch: Batch, microbatches: list[_WeightedInputs], device: torch.device
+    ) -> Any:
+        """Return the step's `num_items_in_batch`, without a collective if the loader has it."""
+        inputs = [m.inputs if m.has_rows else _ignore_labels(m.inputs) for m in microbatches]
+        collator: object = self.data_collator
+        is_counted_by_loader = type(collator) is PackedCollator and not collator.shift_labels
+        if not (is_counted_by_loader and batch._format.padding_item):
+            return self._count_labels(inputs, device)
+        with override_attribute(self.args, "average_tokens_across_devices", False):
+            rank_count = self._count_labels(inputs[:1], device)
+        if rank_count is None:
+            return None
+        # `Trainer` would sum over all processes, and divide by the model-parallel size.
+        copy_count = self._get_loader().replica_count // (self.get_tp_size() * self.get_cp_size())
+        label_count = batch.count_global_targets(shift_labels=False) * copy_count
+        return torch.full_like(rank_count, label_count)
 
     def _count_labels(self, microbatches: list[Any], device: torch.device) -> Any:
         """Count as `Trainer` does, but also for models of transformers that decline the count."""
@@ -244,21 +275,22 @@ class LoaderTrainer(Trainer):
         return True if is_declared is None and self.compute_loss_func else is_declared
 
     def _weigh_microbatch(
-        self, inputs: Any, row_weight: float, step_label_count: Any
+        self, microbatch: _WeightedInputs, step_label_count: Any
     ) -> tuple[float, Any]:
         """Return the factor of a microbatch's loss, and its `num_items_in_batch`.
 
         Many models accept that count but ignore it, in all or a part of their loss. Given the
         microbatch's own count, every model returns a mean over the microbatch.
         """
+        inputs, mean_weight, has_rows = microbatch
         if is_normalized := self._is_loss_normalized():
-            return float(row_weight > 0), step_label_count
+            return float(has_rows), step_label_count
         if step_label_count is None:
-            return row_weight, None
+            return mean_weight, None
         with override_attribute(self.args, "average_tokens_across_devices", False):
             count = self._count_labels([inputs], torch.device("cpu"))
-        share = float(count.sum()) / (float(step_label_count.max()) or 1) if row_weight else 0
-        weight = row_weight if is_normalized is False else share * self.accelerator.num_processes
+        share = float(count.sum()) / (float(step_label_count.max()) or 1) if has_rows else 0
+        weight = mean_weight if is_normalized is False else share * self.accelerator.num_processes
         return weight, (count * self.get_tp_size() + (count == 0)).to(step_label_count.device)
 
     def _maybe_log_save_evaluate(self, *args: Any, **kwargs: Any) -> None:
@@ -419,6 +451,18 @@ class LoaderTrainer(Trainer):
                 "average_tokens_across_devices must be True, because ranks differ in row count"
             )
 
+    def _check_loader(self, loader: Loader) -> None:
+        if self._padding_row is None and not loader._resources.batch_format.padding_item:
+            raise ConfigurationError(
+                "pass padding_row, which a process without rows trains on. Only a loader with "
+                "packing and balance has a default"
+            )
+        if has_fragments(loader) and (size := self.get_cp_size()) > 1:
+            raise ConfigurationError(
+                "BalanceOptions(unit='fragment') needs attention that honors document boundaries, "
+                f"which context parallelism (cp_size={size}) ignores. Use unit='row'"
+            )
+
     def _get_loader(self) -> Loader:
         """Open the loader on first use, when `Trainer` has restored its state."""
         if self._loader is None:
@@ -436,6 +480,7 @@ class LoaderTrainer(Trainer):
             size = self.get_tp_size() * self.get_cp_size()
             loader = open_training_loader(self._create_loader, self.args.world_size, size)
             self._loader = self._cleanup.push(loader)
+            self._check_loader(loader)
         resume_loader(
             loader,
             state,
@@ -467,10 +512,22 @@ class LoaderTrainer(Trainer):
             self.control.should_save = True
 
     def _collate_microbatches(self, batch: Batch) -> Iterator[_WeightedInputs]:
-        row_weight = self._get_loader().world_size / batch.global_row_count
-        for microbatch in batch.iterate_microbatches(self._train_batch_size):
-            inputs = self.data_collator(microbatch.rows or [copy.deepcopy(self._padding_row)])
-            yield _WeightedInputs(inputs, len(microbatch.rows) * row_weight)
+        loader, balance = self._get_loader(), batch._format.balance
+        is_fragmented = has_fragments(loader)
+        is_divided = is_fragmented or (balance and balance.max_microbatch_tokens)
+        if (padding_row := self._padding_row) is None:
+            padding_row = batch._format.create_padding(batch._step)
+        for microbatch in batch.iterate_microbatches(
+            None if is_divided else self._train_batch_size
+        ):
+            if is_fragmented:
+                share = _compute_target_share(batch, microbatch)
+            else:
+                share = len(microbatch.rows) / batch.global_row_count
+            inputs = self.data_collator(microbatch.rows or [copy.deepcopy(padding_row)])
+            if is_fragmented:
+                _check_fragment_inputs(inputs)
+            yield _WeightedInputs(inputs, share * loader.world_size, bool(microbatch.rows))
 
     def _compute_weighted_loss(
         self, compute_loss: Callable[..., Any], *args: Any, **kwargs: Any
@@ -482,6 +539,22 @@ class LoaderTrainer(Trainer):
         with override_attribute(self.args, "average_tokens_across_devices", is_normalized):
             loss = compute_loss(*args, **kwargs)
         return (loss if self._loss_weight else loss.nan_to_num()) * self._loss_weight
+
+
+def _compute_target_share(batch: Batch, microbatch: Microbatch) -> float:
+    """Fragments differ in length, so a weight by their count would depend on the assignment."""
+    target_count = sum(count_targets(fragment)[0] for fragment in microbatch.rows)
+    return target_count / (batch.count_global_targets(shift_labels=False) or 1)
+
+
+def _check_fragment_inputs(inputs: Any) -> None:
+    """With an `attention_mask`, the models of transformers ignore the boundaries."""
+    if "attention_mask" in inputs or not ("cu_seq_lens_q" in inputs or "cu_seqlens" in inputs):
+        raise ConfigurationError(
+            "BalanceOptions(unit='fragment') needs a data_collator that returns the document "
+            f"boundaries as cu_seq_lens_q, and no attention_mask, got the keys {sorted(inputs)}. "
+            "Use PackedCollator(shift_labels=False), or unit='row'"
+        )
 
 
 def _ignore_labels(inputs: Any) -> dict[str, Any]:

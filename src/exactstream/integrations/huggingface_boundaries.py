@@ -1,5 +1,6 @@
 """Checks that a Hugging Face model applies the document boundaries of `PackedCollator`."""
 
+import sys
 from collections.abc import Callable
 from contextlib import ExitStack
 from functools import partial
@@ -16,10 +17,33 @@ _MAX_DOCUMENT_LENGTH = 8
 # Allows for rounding, which in a mixture of experts depends on the batch's other tokens. See
 # journal/trainer-inputs.md.
 _MAX_DEPENDENCE_RATIO = 0.1
+_PACKING_REMEDY = "Train without packing, or pass allow_cross_document_attention=True"
+_FRAGMENT_REMEDY = (
+    "With BalanceOptions(unit='fragment'), the loss would depend on the worker count. Use a model "
+    "with variable-length attention, or unit='row'"
+)
+
+
+def find_language_model(module: torch.nn.Module) -> torch.nn.Module | None:
+    """Return the outermost generative model of transformers. Others have an unknown signature."""
+    if (generation := sys.modules.get("transformers.generation.utils")) is None:
+        return None
+    return next((m for m in module.modules() if isinstance(m, generation.GenerationMixin)), None)
+
+
+def check_fragment_boundaries(
+    model: torch.nn.Module, sequence_length: int, prepare_inputs: Callable[[Any], Any]
+) -> None:
+    """Like `check_document_boundaries`, for flat batches, whose shape differs between ranks."""
+    shape = torch.Size([1, sequence_length])
+    check_document_boundaries(model, shape, prepare_inputs, _FRAGMENT_REMEDY)
 
 
 def check_document_boundaries(
-    model: torch.nn.Module, shape: torch.Size, prepare_inputs: Callable[[Any], Any]
+    model: torch.nn.Module,
+    shape: torch.Size,
+    prepare_inputs: Callable[[Any], Any],
+    remedy: str = _PACKING_REMEDY,
 ) -> None:
     """Raise `ConfigurationError` if the outputs for a document depend on the document before it.
 
@@ -74,6 +98,5 @@ def check_document_boundaries(
             raise ConfigurationError(
                 "the model ignores the boundaries of packed documents: replacing a document "
                 f"changes the {name} of the next by {change:.3g} with a boundary, and by "
-                f"{joined[name]:.3g} without one. Train without packing, or pass "
-                "allow_cross_document_attention=True"
+                f"{joined[name]:.3g} without one. {remedy}"
             )

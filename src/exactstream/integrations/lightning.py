@@ -18,12 +18,17 @@ from lightning.pytorch.callbacks import (
     WeightAveraging,
 )
 from lightning.pytorch.plugins.environments import SLURMEnvironment  # type: ignore[attr-defined]
-from lightning.pytorch.strategies import DeepSpeedStrategy
+from lightning.pytorch.strategies import DDPStrategy, DeepSpeedStrategy, SingleDeviceStrategy
 from lightning.pytorch.trainer.connectors.signal_connector import _HandlersCompose
 from lightning.pytorch.trainer.states import TrainerFn
+from lightning.pytorch.utilities import move_data_to_device
 
 from exactstream.batch import Batch
 from exactstream.errors import CheckpointError, ConfigurationError
+from exactstream.integrations.huggingface_boundaries import (
+    check_fragment_boundaries,
+    find_language_model,
+)
 from exactstream.integrations.lightning_checkpoints import (
     CheckpointWriter,
     FinalSaveRecorder,
@@ -46,6 +51,8 @@ from exactstream.integrations.trainer_state import (
     SavedState,
     WrongModelError,
     get_loader_state,
+    get_sequence_length,
+    has_fragments,
     mark_model_saved,
     open_training_loader,
     resume_loader,
@@ -114,6 +121,7 @@ class _TrainingProgress:
             requeue_job()
         if is_first := self._started is None:
             _initialize_callbacks(self._trainer)
+            _check_fragment_support(self._trainer, self._loader)
         self._started = batch
         if batch.is_last_in_epoch:
             # With `limit_train_batches`, Lightning would discard the gradients accumulated so far.
@@ -215,7 +223,8 @@ class LoaderDataModule(LightningDataModule):
 
     Raises:
         ConfigurationError: In `Trainer.fit`, if the checkpoint has no loader state, or the
-            loader's ranks and replicas do not match the trainer's processes.
+            loader's ranks and replicas do not match the trainer's processes, or the module has a
+            model of transformers that ignores the boundaries of the loader's fragments.
         RolledBackError: In `Trainer.fit`, if a rollback discarded the checkpoint.
         CheckpointError: In `Trainer.fit`, if the job's newest model is not found.
 
@@ -473,6 +482,25 @@ def _initialize_callbacks(trainer: Trainer) -> None:
             and callback.swa_start <= trainer.current_epoch <= callback.swa_end
         ):
             callback.on_train_epoch_start(trainer, trainer.lightning_module)
+
+
+def _check_fragment_support(trainer: Trainer, loader: Loader) -> None:
+    """Raise if a model of transformers would get a `PackedCollator`'s fragments and join them.
+
+    The inputs of other models are unknown, and a sharded one runs only within its root module.
+    """
+    strategy, length = trainer.strategy, get_sequence_length(loader)
+    is_replicated = isinstance(strategy, DDPStrategy | SingleDeviceStrategy) and not (
+        isinstance(strategy, DeepSpeedStrategy) and strategy.zero_stage_3
+    )
+    has_collator = loader._resources.batch_format.shift_labels is not None
+    if not (length and has_fragments(loader) and has_collator and is_replicated):
+        return
+    if model := find_language_model(trainer.lightning_module):
+        with trainer.precision_plugin.forward_context():
+            check_fragment_boundaries(
+                model, length, partial(move_data_to_device, device=strategy.root_device)
+            )
 
 
 def _check_batch_norm_epoch(trainer: Trainer, is_final_batch: bool) -> None:

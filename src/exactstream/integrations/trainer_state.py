@@ -107,6 +107,18 @@ def open_training_loader(
     return loader
 
 
+def has_fragments(loader: Loader) -> bool:
+    """Return whether the loader's items are the fragments of packed sequences."""
+    balance = loader._resources.batch_format.balance
+    return balance is not None and balance.unit == "fragment"
+
+
+def get_sequence_length(loader: Loader) -> int | None:
+    """Return None without packing."""
+    packing = loader._resources.pipeline.job.packing
+    return packing.sequence_length if packing else None
+
+
 def get_loader_state(state: SavedState | None, global_step: int) -> dict[str, Any] | None:
     """Return the loader state of the trainer's `global_step`, or None for a new model."""
     if global_step and (state is None or state["global_step"] != global_step):
