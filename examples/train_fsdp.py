@@ -1,21 +1,20 @@
-"""Train with FSDP at any worker count, with a validation pass at each checkpoint."""
+"""Train a transformer with FSDP at any worker count, with a validation pass at each checkpoint."""
 
 import torch
-from common import create_parser, log_step, tokenize_row
-from language_model import COLLATOR, LanguageModel
+from common import create_packed_loader, create_packed_parser, log_step
+from packed_transformer import PackedTransformer
 from torch import distributed
 from torch.distributed.fsdp import fully_shard
 
-from exactstream import Loader
+from exactstream import PackedCollator
 from exactstream.integrations.distributed_checkpoint import DistributedCheckpointer
 
 
 def create_loader(index_location, checkpoint_location=None):
-    return Loader(
-        index_location,
-        global_batch_size=arguments.global_batch_size,
-        transform=tokenize_row,
-        collate=COLLATOR,
+    return create_packed_loader(
+        arguments,
+        index_location=index_location,
+        collate=PackedCollator(shift_labels=True),
         checkpoint_location=checkpoint_location,
     )
 
@@ -28,13 +27,15 @@ def validate_model():
             log_step(batch, loader.rank, loader.world_size, validation_loss_sum=loss.item())
 
 
-parser = create_parser(__doc__)
+parser = create_packed_parser(__doc__)
 parser.add_argument("validation_index_location")
 arguments = parser.parse_args()
 distributed.init_process_group("gloo")
 mesh = distributed.init_device_mesh("cpu", (distributed.get_world_size(),))
 torch.manual_seed(0)
-model = fully_shard(LanguageModel(), mesh=mesh, reshard_after_forward=True)
+model = PackedTransformer()
+for module in (*model.blocks, model):
+    fully_shard(module, mesh=mesh, reshard_after_forward=True)
 optimizer = torch.optim.AdamW(model.parameters(), lr=1e-3)
 
 with create_loader(arguments.index_location, f"{arguments.output_directory}/data") as loader:
@@ -45,7 +46,7 @@ with create_loader(arguments.index_location, f"{arguments.output_directory}/data
         # Each pass is a collective operation, so a rank also runs those that are all padding.
         for microbatch in batch.iterate_microbatches():
             model.set_requires_gradient_sync(microbatch.is_last)
-            loss = model(microbatch.collated) / batch.global_row_count
+            loss = model(microbatch.collated) / batch.global_target_count
             (loss * loader.world_size).backward()
             rank_loss += loss.item()
         optimizer.step()

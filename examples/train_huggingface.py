@@ -1,10 +1,9 @@
 """Train a small Llama with the Hugging Face Trainer. It resumes at any worker count."""
 
 import transformers
-from common import PADDING_TOKEN_ID, VOCABULARY_SIZE, create_parser, log_step, tokenize_row
-from torch.utils.data import default_collate
+from common import VOCABULARY_SIZE, create_packed_loader, create_packed_parser, log_step
 
-from exactstream import Loader
+from exactstream import PackedCollator
 from exactstream.integrations.huggingface import LoaderTrainer, find_last_checkpoint
 
 
@@ -13,22 +12,7 @@ class StepLogger(transformers.TrainerCallback):
         log_step(trainer.current_batch, args.process_index, args.world_size)
 
 
-def collate_rows(rows):
-    token_ids = default_collate(rows)
-    labels = token_ids.masked_fill(token_ids == PADDING_TOKEN_ID, -100)
-    return {"input_ids": token_ids, "labels": labels}
-
-
-def create_loader():
-    return Loader(
-        arguments.index_location,
-        global_batch_size=arguments.global_batch_size,
-        transform=tokenize_row,
-        checkpoint_location=f"{arguments.output_directory}/data",
-    )
-
-
-arguments = create_parser(__doc__).parse_args()
+arguments = create_packed_parser(__doc__).parse_args()
 transformers.set_seed(0)
 configuration = transformers.LlamaConfig(
     vocab_size=VOCABULARY_SIZE,
@@ -43,15 +27,13 @@ trainer = LoaderTrainer(
         f"{arguments.output_directory}/model",
         max_steps=1000,
         learning_rate=1e-3,
-        per_device_train_batch_size=5,
         save_steps=arguments.checkpoint_interval,
-        logging_steps=5,
+        logging_steps=1,
         use_cpu=True,
     ),
-    data_collator=collate_rows,
+    data_collator=PackedCollator(shift_labels=False),
     callbacks=[StepLogger()],
-    create_loader=create_loader,
-    padding_row=tokenize_row({"text": ""}),
+    create_loader=lambda: create_packed_loader(arguments),
 )
 trainer.remove_callback(transformers.ProgressCallback)
 trainer.train(resume_from_checkpoint=find_last_checkpoint(trainer.args.output_dir))

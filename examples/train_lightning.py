@@ -4,18 +4,18 @@ import os
 
 import lightning
 import torch
-from common import create_parser, log_step, tokenize_row
-from language_model import COLLATOR, LanguageModel
+from common import create_packed_loader, create_packed_parser, log_step
 from lightning.pytorch.callbacks import ModelCheckpoint
+from packed_transformer import PackedTransformer
 
-from exactstream import Loader
+from exactstream import PackedCollator
 from exactstream.integrations.lightning import LoaderDataModule
 
 
 class LanguageModule(lightning.LightningModule):
     def __init__(self):
         super().__init__()
-        self.model = LanguageModel()
+        self.model = PackedTransformer()
         self.automatic_optimization = False  # The count of microbatches depends on the world size.
 
     def configure_optimizers(self):
@@ -25,7 +25,7 @@ class LanguageModule(lightning.LightningModule):
         optimizer, world_size, rank_loss = self.optimizers(), self.trainer.world_size, 0.0
         for microbatch in batch.iterate_microbatches():
             with optimizer.toggle_model(sync_grad=microbatch.is_last):
-                loss = self.model(microbatch.collated) / batch.global_row_count
+                loss = self.model(microbatch.collated) / batch.global_target_count
                 self.manual_backward(loss * world_size)
             rank_loss += loss.item()
         optimizer.step()
@@ -34,16 +34,10 @@ class LanguageModule(lightning.LightningModule):
 
 
 def create_loader():
-    return Loader(
-        arguments.index_location,
-        global_batch_size=arguments.global_batch_size,
-        transform=tokenize_row,
-        collate=COLLATOR,
-        checkpoint_location=f"{arguments.output_directory}/data",
-    )
+    return create_packed_loader(arguments, collate=PackedCollator(shift_labels=True))
 
 
-arguments = create_parser(__doc__).parse_args()
+arguments = create_packed_parser(__doc__).parse_args()
 torch.manual_seed(0)
 model_directory = f"{arguments.output_directory}/model"
 trainer = lightning.Trainer(

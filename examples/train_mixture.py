@@ -7,7 +7,7 @@ from language_model import LanguageModel
 from tokenizers import Tokenizer
 from torch import distributed
 
-from exactstream import Loader, PackingOptions, Source, TransformFactory
+from exactstream import ElasticBatchSize, Loader, PackingOptions, Source, TransformFactory
 from exactstream.integrations.distributed_checkpoint import DistributedCheckpointer
 
 TOKENIZER_NAME = "openai-community/gpt2"
@@ -38,7 +38,8 @@ with Loader(
         "web": Source(arguments.index_location, weight=3),
         "code": Source(arguments.code_index_location, weight=arguments.code_weight),
     },
-    global_batch_size=arguments.global_batch_size,
+    # This model ignores document boundaries, so each rank gets equally many whole sequences.
+    global_batch_size=ElasticBatchSize(arguments.global_batch_size),
     transform=TransformFactory(create_transform, TOKENIZER_NAME),
     transform_version=TOKENIZER_NAME,
     packing=PackingOptions(SEQUENCE_LENGTH, END_OF_TEXT_TOKEN_ID, PADDING_TOKEN_ID),

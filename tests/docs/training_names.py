@@ -7,13 +7,19 @@ import lightning
 import prometheus_client
 import torch
 import transformers
-from common import PADDING_ROW, VOCABULARY_SIZE, tokenize_row
+from common import VOCABULARY_SIZE, tokenize_row
 from language_model import COLLATOR, LanguageModel
 from lightning.pytorch.callbacks import ModelCheckpoint
 from torch.distributed.device_mesh import init_device_mesh
-from torch.utils.data import default_collate
 
-from exactstream import Loader, PreemptionMonitor, TransformFactory
+from exactstream import (
+    BalanceOptions,
+    Loader,
+    PackedCollator,
+    PackingOptions,
+    PreemptionMonitor,
+    TransformFactory,
+)
 from exactstream.integrations.distributed_checkpoint import DistributedCheckpointer
 from exactstream.integrations.huggingface import LoaderTrainer, find_last_checkpoint
 from exactstream.integrations.lightning import LoaderDataModule
@@ -32,6 +38,12 @@ class LanguageModule(lightning.LightningModule):
         return sum(self.model(microbatch.collated) for microbatch in batch.iterate_microbatches())
 
 
+class BigramModel(torch.nn.Embedding):
+    def forward(self, inputs):
+        logits, labels = super().forward(inputs["input_ids"][0]), inputs["labels"][0]
+        return torch.nn.functional.cross_entropy(logits, labels, reduction="sum")
+
+
 def create_transform(tokenizer_name):
     return tokenize_row
 
@@ -43,10 +55,11 @@ def create_single_process_mesh(device_type, shape, mesh_dim_names):
 
 
 def create_names(code, run_location):
-    model = LanguageModel()
+    is_packed = "PackedCollator" in code
+    model = BigramModel(VOCABULARY_SIZE, VOCABULARY_SIZE) if is_packed else LanguageModel()
     optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
     imported = [Loader, LoaderDataModule, LoaderTrainer, ModelCheckpoint]
-    imported += [PreemptionMonitor, default_collate, find_last_checkpoint, get_mesh_position]
+    imported += [PreemptionMonitor, PackedCollator, find_last_checkpoint, get_mesh_position]
     imported += [TransformFactory, lightning.Trainer, transformers.TrainingArguments]
     names = {value.__name__: value for value in imported} | {
         "index_location": "web-index",
@@ -54,7 +67,7 @@ def create_names(code, run_location):
         "run_location": run_location,
         "create_transform": create_transform,
         "transform": TransformFactory(create_transform, "gpt2"),
-        "padding_row": PADDING_ROW,
+        "eos_token_id": 0,
         "collator": COLLATOR,
         "model": model,
         "module": LanguageModule(),
@@ -79,7 +92,9 @@ def create_names(code, run_location):
         names["output_directory"] = f"{run_location}-model"
         names["create_loader"] = partial(
             create_loader,
-            transform=lambda row: dict.fromkeys(["input_ids", "labels"], tokenize_row(row)),
+            transform=tokenize_row,
+            packing=PackingOptions(64, 0),
+            balance=BalanceOptions(unit="fragment", max_microbatch_tokens=256),
         )
     elif "Loader(" not in code:
         loader = names["loader"] = create_loader()

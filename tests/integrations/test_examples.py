@@ -1,7 +1,7 @@
-"""Every example, in real processes, against an uninterrupted run in one process."""
+"""The examples without fragments, in real processes, against an uninterrupted process."""
 
 import json
-from collections import Counter, defaultdict
+from collections import Counter
 
 import numpy as np
 import pytest
@@ -11,13 +11,11 @@ from exactstream import list_checkpoints
 from tests.integrations.elastic_job import run_elastic_job
 from tests.integrations.jobs import (
     Job,
-    assert_same_rows,
     assert_same_training,
     create_corpus,
     list_step_numbers,
     merge_ranks,
     run_workers,
-    run_workers_until_killed,
 )
 from tests.integrations.reference import read_batches, train_reference
 
@@ -38,22 +36,6 @@ def test_elastic_job_resized_from_4_to_3_to_8_workers(corpus, expected_steps, tm
     assert list_step_numbers(steps, 8)[0] == list_step_numbers(steps, 3)[-1] + 1
 
 
-def test_fsdp_with_uneven_batches_and_validation(corpus, small_corpus, expected_steps, tmp_path):
-    records = run_workers(
-        3, "train_fsdp.py", corpus.index_location, tmp_path, small_corpus.index_location
-    )
-    training_records = [record for record in records if "loss" in record]
-    assert {len(record["row_ids"]) for record in training_records} == {0, 1, 5, 6}
-    assert_same_training(merge_ranks(training_records), expected_steps)
-    assert [c.step for c in list_checkpoints(tmp_path / "data")] == [20, 40, 60, 73]
-    pass_indexes, passes = Counter(), defaultdict(list)
-    for record in records:
-        if "validation_loss_sum" in record:
-            pass_indexes[record["rank"]] += record["step"] == 0
-            passes[pass_indexes[record["rank"]]] += record["row_ids"]
-    assert [sorted(row_ids) for row_ids in passes.values()] == [small_corpus.good_row_ids] * 4
-
-
 def test_two_tensor_parallel_replicas_of_three_ranks(small_corpus, tmp_path):
     arguments = (small_corpus.index_location, tmp_path, "--checkpoint-interval=2")
     records = run_workers(6, "train_tensor_parallel.py", *arguments)
@@ -63,28 +45,6 @@ def test_two_tensor_parallel_replicas_of_three_ranks(small_corpus, tmp_path):
     assert {rank for _, rank in first} == {0, 1, 2}
     assert_same_training(merge_ranks(replicas[1]), train_reference(small_corpus))
     assert [checkpoint.step for checkpoint in list_checkpoints(tmp_path / "data")] == [2, 4]
-
-
-def test_lightning_killed_and_resized(corpus, expected_steps, tmp_path):
-    command = ("train_lightning.py", corpus.index_location, tmp_path)
-    steps = merge_ranks(run_workers_until_killed(3, 24, *command) + run_workers(2, *command))
-    assert list_step_numbers(steps, 2) == list(range(20, 73))
-    assert_same_training(steps, expected_steps)
-
-
-def test_huggingface_trainer_killed_and_resized(corpus, expected_steps, tmp_path):
-    def read_losses(directory):
-        state = json.loads((directory / "model/checkpoint-73/trainer_state.json").read_bytes())
-        return {entry["step"]: entry["loss"] for entry in state["log_history"]}
-
-    command = ("train_huggingface.py", corpus.index_location, tmp_path / "resized")
-    steps = merge_ranks(run_workers_until_killed(2, 21, *command) + run_workers(3, *command))
-    assert list_step_numbers(steps, 3) in [list(range(start, 73)) for start in (20, 40)]
-    assert_same_rows(steps, expected_steps)
-    run_workers(1, "train_huggingface.py", corpus.index_location, tmp_path / "uninterrupted")
-    expected_losses = read_losses(tmp_path / "uninterrupted")
-    assert len(expected_losses) == 14
-    assert read_losses(tmp_path / "resized") == pytest.approx(expected_losses, abs=1e-5)
 
 
 def test_numpy_consumer_without_pytorch(corpus, tmp_path):
@@ -148,24 +108,13 @@ def test_packed_mixture_with_a_resize_and_a_weight_change(tmp_path):
         for position in range(token_count)
     )
     code_counts = Counter(r["step"] for r in records for s in r["sequences"] if s[0] == "code")
-    for steps, share in [(range(resume_step), 0.25), (range(resume_step, resume_step + 4), 0.75)]:
-        assert abs(sum(code_counts[step] for step in steps) / (8 * len(steps)) - share) <= 0.07
+    for steps, size, share in [
+        (range(resume_step), 8, 0.25),
+        (range(resume_step, resume_step + 4), 9, 0.75),
+    ]:
+        assert {len(r["sequences"]) * r["world_size"] for r in records if r["step"] in steps} == {
+            size
+        }
+        assert abs(sum(code_counts[step] for step in steps) / (size * len(steps)) - share) <= 0.07
     losses = {step.step: step.loss for step in merge_ranks(records)}
     assert losses[resume_step] < losses[0] - 0.1, "the model did not resume"
-
-
-def test_packed_fine_tuning_killed_and_resized(corpus, tmp_path):
-    command = ("train_packed.py", corpus.index_location, "--checkpoint-interval=3")
-    expected_records = run_workers(1, *command, tmp_path / "uninterrupted")
-    with Job(*command, tmp_path) as job:
-        job.start_workers(2)
-        job.read_through_step(4)
-        job.wait_until(lambda: list_checkpoints(tmp_path / "data"))
-        job.kill_processes(job.processes)
-        records = job.read_remaining_records()
-    steps = merge_ranks(records + run_workers(5, *command, tmp_path))
-    assert list_step_numbers(steps, 5)[0] >= 3
-    assert_same_training(steps, merge_ranks(expected_records))
-    responses = (text.encode().partition(b" ")[2] for text in read_texts(corpus).values())
-    target_count = sum(len(response) + 1 for response in responses if response)  # With separators.
-    assert sum(record["target_count"] for record in expected_records) == target_count
