@@ -128,6 +128,14 @@ MUTATIONS = [
         "rows were lost or repeated",
     ),
     Mutation(
+        "skip_a_row_before_its_verdict",
+        "pipeline/confirmation_gate.py",
+        "while self._tasks and not self._tasks[0].report_count:",
+        "while self._tasks:",
+        _SIMULATION_TEST,
+        "the good rows that a task skips",
+    ),
+    Mutation(
         "forget_bad_rows_of_failed_commit",
         "checkpoint/run_log.py",
         "self._uncommitted_chunks += chunks",
