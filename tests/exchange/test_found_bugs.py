@@ -7,7 +7,15 @@ from itertools import islice
 import numpy as np
 import pytest
 
-from exactstream import BalanceOptions, Loader, LoaderOptions, Source, TimeoutOptions
+from exactstream import (
+    BalanceOptions,
+    ElasticBatchSize,
+    Loader,
+    LoaderOptions,
+    Source,
+    TimeoutOptions,
+    roll_back_to_checkpoint,
+)
 from exactstream.errors import CoordinationError, ExactStreamError
 from tests.support.balanced_jobs import check_steps, read_reference_steps
 from tests.support.loader_jobs import create_corpus, run_ranks
@@ -137,3 +145,20 @@ def test_step_keeps_its_slots_when_a_later_weight_is_scheduled(arguments, index_
     with create_loader({0: 1, 8: 3}) as loader:
         batch = next(loader)
     assert (batch.row_ids, batch.slots) == (expected.row_ids, expected.slots)
+
+
+@mark_known_issue("an elastic job withholds skipped rows instead of consuming their steps")
+def test_skip_changes_no_other_step_of_an_elastic_job(arguments, index_location):
+    """docs/operations.md promises that for unchanged settings."""
+    sources = {"a": Source(index_location, 3, subset=(0, 0.5))}
+    sources["b"] = Source(index_location, 1, subset=(0.5, 1))
+    arguments |= {"index_location": sources, "split_count": 24}
+    arguments["global_batch_size"] = ElasticBatchSize(10)
+    with Loader(**arguments) as loader:
+        checkpoint = loader.save_checkpoint(after_batch=next(loader)).result()
+        expected = {batch.step: sorted(batch.row_ids) for batch in islice(loader, 9)}
+    location = arguments["checkpoint_location"]
+    roll_back_to_checkpoint(location, checkpoint.checkpoint_id, skip_steps=range(3, 4))
+    del expected[3]
+    with Loader(**arguments) as loader:
+        assert {batch.step: sorted(batch.row_ids) for batch in islice(loader, 8)} == expected

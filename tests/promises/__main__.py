@@ -35,7 +35,9 @@ def create_parser():
     campaign.add_argument("--epoch-count", type=int, default=10)
     campaign.add_argument("--max-process-count", type=int, default=7)
     campaign.add_argument("--relayed", action="store_true", help="launch 66 to 72 workers")
+    campaign.add_argument("--balanced", action="store_true", help="move items between workers")
     campaign.add_argument("--jobs", nargs="+", help="the default is all, at the same time")
+    campaign.add_argument("--max-job-count", type=int, help="at the same time")
     campaign.add_argument("--stores", nargs="+", default=["posix", "minio"])
     campaign.add_argument("--faults", nargs="+", help="inject these before the random ones")
     campaign.add_argument("--seed", type=int, default=0)
@@ -45,7 +47,7 @@ def create_parser():
     for command in (worker, check, rollback):
         command.add_argument("--checkpoint-location", type=resolve_location, required=True)
         command.add_argument("--record-directory", type=resolve_path, required=True)
-    job_names = records.JOB_NAMES + records.RELAYED_JOB_NAMES
+    job_names = records.JOB_NAMES + records.RELAYED_JOB_NAMES + records.BALANCED_JOB_NAMES
     for command in (worker, check):
         command.add_argument("--job", choices=job_names, required=True)
         command.add_argument("--corpus-location", type=resolve_location, required=True)
@@ -57,6 +59,10 @@ def create_parser():
     worker.add_argument("--process-count", type=int, default=os.environ.get("WORLD_SIZE", "1"))
     worker.add_argument("--replica-count", type=int, default=1)
     worker.add_argument("--global-batch-size", type=int, default=24)
+    worker.add_argument("--multiple-of", type=int, default=1, help="of an elastic batch size")
+    worker.add_argument("--balance", default="null", help="a records.Balance, as JSON")
+    worker.add_argument("--shift-labels", type=int, default=0)
+    worker.add_argument("--peer-proxy", action="store_true", help="allow faults of the exchange")
     worker.add_argument("--weights", type=float, nargs="+", default=[3, 2, 1])
     worker.add_argument("--state", type=json.loads, help="the argument of load_state_dict")
     worker.add_argument("--step-count", type=int, help="stop after this many steps")
@@ -73,9 +79,12 @@ def create_parser():
 
 def check_local_job(arguments, job_name, store_name):
     from tests.promises.campaign import RELAY_FAULT_NAMES, record_job
+    from tests.promises.exchange_faults import EXCHANGE_LAUNCH_OPTIONS
     from tests.promises.process_faults import LAUNCH_OPTIONS
 
     fault_names = (*RELAY_FAULT_NAMES, "kill_coordinator") if arguments.relayed else LAUNCH_OPTIONS
+    if job_name in records.BALANCED_JOB_NAMES:
+        fault_names = EXCHANGE_LAUNCH_OPTIONS
     directory = arguments.output_directory / f"{job_name}-{store_name}"
     fault_counts = record_job(
         job_name,
@@ -105,8 +114,9 @@ def main():
         case "campaign":
             arguments.output_directory.mkdir(parents=True)
             job_names = records.RELAYED_JOB_NAMES if arguments.relayed else records.JOB_NAMES
+            job_names = records.BALANCED_JOB_NAMES if arguments.balanced else job_names
             cases = list(product(arguments.jobs or job_names, arguments.stores))
-            with ProcessPoolExecutor(len(cases)) as pool:
+            with ProcessPoolExecutor(arguments.max_job_count or len(cases)) as pool:
                 futures = [pool.submit(check_local_job, arguments, *case) for case in cases]
             for case, future in zip(cases, futures, strict=True):
                 if error := future.exception():

@@ -2,10 +2,13 @@
 
 import copy
 
+from msgspec.structs import replace
+
 from tests.promises import corpus, records
 from tests.promises.history import History
 
 ALTERATIONS = []
+BALANCED = {"job_name": "elastic-packed-mixed"}  # Its last run has fragments in microbatches.
 
 
 def register_alteration(*violation_names, job_name="plain"):
@@ -240,3 +243,84 @@ def move_row_to_other_rank(sample):
 @register_alteration("incomplete")
 def remove_close(sample):
     sample.worker.log.remove(sample.worker.close)
+
+
+@register_alteration("gap", "step_equality", "batch_fields", "target_count", **BALANCED)
+def remove_fragment(sample):
+    del sample.batch.items[0]
+
+
+@register_alteration("duplicate", "slot", "step_equality", **BALANCED)
+def give_fragment_to_two_ranks(sample):
+    sample.run.workers[1].batches[1].items.append(sample.item)
+
+
+@register_alteration("next_token", **BALANCED)
+@register_alteration("next_token", job_name="packed-mixed")
+def change_next_token(sample):
+    sample.item.value.next_token_id = corpus.PADDING_TOKEN_ID
+
+
+@register_alteration("fragment", **BALANCED)
+def pad_fragment(sample):
+    sample.item.value.padding_token_count = 1
+    sample.item.value.token_ids.append(corpus.PADDING_TOKEN_ID)
+
+
+@register_alteration("batch_fields", **BALANCED)
+def count_fragments_as_slots(sample):
+    sample.batch.global_slot_count = sample.batch.global_row_count
+
+
+@register_alteration("target_count", **BALANCED)
+def change_target_count(sample):
+    sample.batch.global_target_count += 1
+
+
+@register_alteration("collated", **BALANCED)
+def remove_label(sample):
+    sample.batch.microbatches[0].collated.pop()
+
+
+@register_alteration("microbatch_size", **BALANCED)
+def pad_microbatch_past_its_limit(sample):
+    sample.batch.microbatches[
+        0
+    ].collated_token_count += sample.run.start.balance.max_microbatch_tokens
+
+
+@register_alteration("microbatch_size", "microbatch_count", "assignment", **BALANCED)
+def join_microbatches(sample):
+    add_replay(sample)
+    first, second, *others = sample.batch.microbatches
+    second.row_ids[:0] = first.row_ids
+    sample.batch.microbatches = [second, *others]
+
+
+@register_alteration("microbatch_rows", **BALANCED)
+def synchronize_after_first_microbatch(sample):
+    sample.batch.microbatches[0].is_last = True
+
+
+@register_alteration("microbatch_rows", "batch_order", **BALANCED)
+def sort_fragments_by_ascending_cost(sample):
+    for batch in sample.worker.batches:
+        batch.items.sort(key=lambda item: len(item.value.token_ids))
+
+
+@register_alteration("cost_balance", **BALANCED)
+def give_step_to_one_rank(sample):
+    sample.run.start.balance = replace(sample.run.start.balance, max_microbatch_tokens=None)
+    for worker in sample.run.workers[1:]:
+        sample.batch.items += worker.batches[1].items
+        worker.batches[1].items = []
+
+
+@register_alteration("equal_batches", **BALANCED)
+def require_equal_counts(sample):
+    sample.run.start.balance = replace(sample.run.start.balance, unit=None)
+
+
+@register_alteration("elastic_sequence", **BALANCED)
+def change_sequence_at_target_size(sample):
+    sample.history.sequence_run.batches[3][0].items[0].row_id += 1

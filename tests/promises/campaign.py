@@ -11,6 +11,7 @@ from collections import Counter
 from contextlib import ExitStack, closing, suppress
 from unittest.mock import patch
 
+import msgspec
 import psutil
 
 from exactstream import list_checkpoints
@@ -18,6 +19,7 @@ from exactstream.checkpoint.log import read_records
 from exactstream.checkpoint.records import CommitRecord, StartRecord
 from exactstream.storage import open_store
 from tests.promises import client, records
+from tests.promises.exchange_faults import EXCHANGE_LAUNCH_OPTIONS, ExchangeFaults, draw_balance
 from tests.promises.launch import NO_FAULT_OPTIONS, record_reference, start_workers
 from tests.promises.process_faults import LAUNCH_OPTIONS, ProcessFaults
 from tests.support import minio
@@ -26,6 +28,7 @@ from tests.support.worker_processes import is_running
 
 PROXY_FAILURES = ("reset", "unavailable", "lost_response", "short_body")
 MAX_LAUNCHES_PER_FAULT = 3
+READER_STEP_COUNT = 90
 TIMEOUT_ERROR_TYPES = {"CheckpointError", "CheckpointOutcomeUnknownError", "CoordinationError"}
 TIMEOUT_PATTERN = re.compile(
     r"(waited longer than|within|took over) \w+_seconds|no answer from|"
@@ -81,7 +84,7 @@ class ObjectStore:
         assert minio.wait_until_ready(self.server, process)
 
 
-class Campaign(ProcessFaults):
+class Campaign(ProcessFaults, ExchangeFaults):
     """Each fault method takes a running launch. The launch is killed afterwards."""
 
     def __init__(self, job_name, epoch_count, directory, store, seed, max_process_count):
@@ -97,16 +100,18 @@ class Campaign(ProcessFaults):
             "epoch_count": epoch_count,
             "corpus_location": self.corpus_location,
             "checkpoint_location": self.checkpoint_location,
-            "timeout": 6 if self.is_relayed else 1.5,
+            "timeout": 6 if self.is_relayed else 3 if self.job.is_balanced else 1.5,
         }
         self.launches = []
 
-    def start_launch(self, max_process_count=None, min_process_count=2, **options):
+    def start_launch(
+        self, max_process_count=None, min_process_count=2, with_reader=False, **options
+    ):
         choose = self.generator.choice
         if self.generator.random() < 0.3:
-            batch_size = choose([7, 12, 24, 31])
+            batch_size = choose([7, 12, 24, 31] + [3] * self.job.is_balanced)
             weights = choose([[3, 2, 1], [1, 1, 0], [5, 0, 0.7], [1, 4, 2]])
-            if not self.has_pending_skips():
+            if not (self.job.batch_size_target or self.has_pending_skips()):
                 self.options.update(global_batch_size=batch_size, weights=weights)
         if self.job.uses_state_dict:
             self.options["state"] = json.dumps(choose(self.list_loadable_states()[-8:] or [None]))
@@ -122,11 +127,33 @@ class Campaign(ProcessFaults):
         if self.store:
             environment |= self.store.proxy.bucket.environment
         process_count -= process_count % replica_count
+        if self.job.batch_size_target:
+            options["multiple_of"] = choose([1, 1, 2, 3])
+        if self.job.is_balanced:
+            options = self.draw_balance_options("peer_proxy" in options) | options
         options = self.options | options
+        if with_reader:
+            self.run_reader(f"{name}-reader", process_count, options, environment)
         self.launches.append(
             start_workers(name, process_count, self.record_directory, options, environment)
         )
         return self.launches[-1]
+
+    def draw_balance_options(self, needs_moves):
+        if not needs_moves and self.generator.random() < 0.3:
+            return {}
+        balance = msgspec.json.encode(draw_balance(self.generator, self.job.is_packed)).decode()
+        return {"balance": balance, "shift_labels": self.generator.randrange(2)}
+
+    def run_reader(self, name, process_count, options, environment):
+        """Record, without faults, the batches that a launch with `options` must then deliver."""
+        options = options | NO_FAULT_OPTIONS | {"read_only": [], "step_seconds": 0}
+        options["step_count"] = READER_STEP_COUNT
+        environment = environment | {"EXACTSTREAM_RUN_ID": name}
+        self.launches.append(
+            start_workers(name, process_count, self.record_directory, options, environment)
+        )
+        self.launches[-1].wait_for_exit()
 
     def read_log(self):
         with closing(open_store(self.checkpoint_location)) as store:
@@ -140,6 +167,8 @@ class Campaign(ProcessFaults):
 
     def can_skip_steps(self):
         """Return whether the settings have stayed the same since a rollback's target."""
+        if self.job.batch_size_target:  # A skip changes the later steps of an elastic job.
+            return False
         log = self.read_log()
         commits = [record for record in log if isinstance(record, CommitRecord)]
         first_number = commits[-1].latest.run_number if commits else 1
@@ -169,7 +198,8 @@ class Campaign(ProcessFaults):
         a fault would find nothing in it to hit.
         """
         for _ in range(MAX_LAUNCHES_PER_FAULT):
-            launch = self.start_launch(**options)
+            with_reader = self.job.is_balanced and self.generator.random() < 0.5
+            launch = self.start_launch(with_reader=with_reader, **options)
             launch.wait_for_steps(self.generator.randint(12, 40))
             while not (launch.has_exited_worker() or self.has_saved_checkpoint()):
                 launch.wait_for_steps(1)
@@ -318,6 +348,8 @@ class Campaign(ProcessFaults):
         if self.store:
             faults += [self.fail_store_requests, self.delay_commit_past_restart]
             faults += [self.pause_store, self.kill_store]
+        if self.job.is_balanced:
+            faults += [getattr(self, name) for name in EXCHANGE_LAUNCH_OPTIONS]
         if self.is_relayed:
             faults += [getattr(self, name) for name in RELAY_FAULT_NAMES]
         return self.generator.sample(faults, len(faults))
@@ -364,7 +396,8 @@ def record_job(
         stack.callback(campaign.kill_launches)
         client.create_corpus(campaign.corpus_location)
         for inject_fault in campaign.iterate_faults(fault_names, seconds):
-            launch = campaign.start_fault_target(LAUNCH_OPTIONS.get(inject_fault.__name__, {}))
+            options = (LAUNCH_OPTIONS | EXCHANGE_LAUNCH_OPTIONS).get(inject_fault.__name__, {})
+            launch = campaign.start_fault_target(options)
             if 0 in launch.get_exit_codes():
                 break  # The data has ended.
             launch.track_descendants()
@@ -378,7 +411,7 @@ def record_job(
     return fault_counts
 
 
-def record_scripted_job(job_name, directory, *, epoch_count):
+def record_scripted_job(job_name, directory, *, epoch_count, **last_options):
     """Record resumes, a rollback and a reader in sequence, so that timing shapes no run."""
     campaign = Campaign(job_name, epoch_count, directory, None, job_name, max_process_count=3)
     client.create_corpus(campaign.corpus_location)
@@ -389,10 +422,11 @@ def record_scripted_job(job_name, directory, *, epoch_count):
 
     try:
         run_launch(step_count=20)
-        client.roll_back_job(campaign.checkpoint_location, campaign.record_directory, 3)
+        skip_count = 3 * campaign.can_skip_steps()
+        client.roll_back_job(campaign.checkpoint_location, campaign.record_directory, skip_count)
         run_launch(step_count=20)
         run_launch(step_count=20, read_only=[], replica_count=2)
-        run_launch(step_seconds=0.002)
+        run_launch(step_seconds=0.002, **last_options)
     finally:
         campaign.kill_launches()
     client.audit_location(campaign.checkpoint_location, campaign.record_directory)

@@ -2,7 +2,8 @@
 
 from itertools import count, islice
 
-from tests.promises import corpus, row_checks
+from tests.promises import balance_checks, corpus, records, row_checks
+from tests.promises.assignment_checks import AssignmentChecker
 from tests.promises.history import get_checkpoint_id, list_applicable_rollbacks
 
 FAULT_ERROR_TYPES = {
@@ -213,7 +214,9 @@ CHECKS = (
     row_checks.check_replicas,
     row_checks.check_step_equality,
     row_checks.check_assignments,
+    row_checks.check_elastic_sequence,
     row_checks.check_exactly_once,
+    balance_checks.check_balanced_runs,
     check_step_numbers,
     check_commits,
     check_outcomes,
@@ -247,12 +250,17 @@ def summarize_history(history):
         for save in worker.saves
         if save.error_type
     }
+    assignment_checker = AssignmentChecker()
+    list(row_checks.check_assignments(history, assignment_checker))
+    logs = [worker.log for worker in history.workers]
     return {
         "process_count": len(history.workers),
         "run_count": len(history.runs),
         "world_sizes": sorted({run.start.world_size for run in history.runs}),
         "batch_count": len(batches),
         "item_count": sum(len(batch.items) for batch in batches),
+        "compared_batch_count": assignment_checker.comparison_count,
+        "peer_fault_count": len(records.select_records(logs, records.PeerFaultInjected)),
         "checkpoint_count": len(history.checkpoints),
         "failed_checkpoint_count": len(failed_saves),
         "rollback_count": len(history.rollbacks),

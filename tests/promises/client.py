@@ -3,6 +3,7 @@
 import copy
 import os
 import random
+import resource
 import secrets
 import signal
 import socket
@@ -17,7 +18,9 @@ import msgspec
 
 import exactstream
 from tests.promises import corpus, records
+from tests.promises.peer_proxy import PeerProxy
 
+MAX_OPEN_FILE_COUNT = 1024
 SAVE_FAILURE = "injected model save failure"
 HOST_ERRORS = {
     "disk": OSError(5, "injected"),
@@ -32,7 +35,11 @@ class InjectedTrainingError(Exception):
     """Raised in the training loop after SIGUSR2."""
 
 
-def create_transform(is_packed, failure_probability, host_fault_paths):
+class UnencodableDigest(str):
+    """Only pickle can copy it, so a rank to which its row moves transforms that row again."""
+
+
+def create_transform(job, failure_probability, host_fault_paths):
     """Return a transform that also raises an environment error, once, on a few random rows.
 
     It fails on all rows while one of `host_fault_paths` is a link to a key of `HOST_ERRORS`.
@@ -48,9 +55,42 @@ def create_transform(is_packed, failure_probability, host_fault_paths):
             raise random.choice([OSError, MemoryError, TimeoutError])("injected")
         if row["is_rejected"]:
             raise ValueError(f"rejected {row['first_token_id']}")
-        return corpus.tokenize_row(row) if is_packed else corpus.digest_row(row)
+        if job.is_packed:
+            return corpus.tokenize_row(row)
+        is_unencodable = job.is_balanced and row["first_token_id"] % 17 == 0
+        return (UnencodableDigest if is_unencodable else str)(corpus.digest_row(row))
 
     return transform_row
+
+
+def create_row_collate():
+    return lambda rows: list(map(str, rows))
+
+
+def create_balance_arguments(start):
+    """Return `balance`, and a `collate` that runs in the background or inside `next()`."""
+    if not (balance := start.balance):
+        return {}
+    collate = random.choice(
+        [create_row_collate(), exactstream.TransformFactory(create_row_collate)]
+    )
+    if start.job.is_packed:
+        collate = exactstream.PackedCollator(
+            shift_labels=start.shift_labels,
+            pad_to_multiple_of=random.choice([1, balance.max_microbatch_tokens or 8]),
+            return_tensors="np",
+        )
+    options = exactstream.BalanceOptions(
+        unit=balance.unit,
+        attention_cost=balance.attention_cost,
+        row_cost=corpus.get_row_cost if balance.has_row_cost else None,
+        max_microbatch_tokens=balance.max_microbatch_tokens,
+    )
+    return {"balance": options, "collate": collate}
+
+
+def list_fault_paths(start, record_directory, suffix):
+    return [record_directory / f"{start.launch_name}-{r}.{suffix}" for r in (start.rank, "all")]
 
 
 def create_loader(start, arguments):
@@ -74,15 +114,15 @@ def create_loader(start, arguments):
         options["timeouts"] = exactstream.TimeoutOptions(
             join_seconds=10 * timeout, checkpoint_seconds=timeout, peer_seconds=2 * timeout
         )
-    fault_paths = [
-        arguments.record_directory / f"{start.launch_name}-{rank}.host-fault"
-        for rank in (start.rank, "all")
-    ]
-    transform_arguments = (job.is_packed, 0 if arguments.reference else 0.001, fault_paths)
+    fault_paths = list_fault_paths(start, arguments.record_directory, "host-fault")
+    transform_arguments = (job, 0 if arguments.reference else 0.001, fault_paths)
+    batch_size = start.global_batch_size
+    if job.batch_size_target:
+        batch_size = exactstream.ElasticBatchSize(job.batch_size_target, arguments.multiple_of)
     factory = exactstream.TransformFactory(create_transform, *transform_arguments)
     return exactstream.Loader(
         sources if job.is_mixture else sources["web"].index_location,
-        global_batch_size=start.global_batch_size,
+        global_batch_size=batch_size,
         seed=11,
         transform=random.choice([factory, create_transform(*transform_arguments)]),
         checkpoint_location=arguments.checkpoint_location,
@@ -99,6 +139,7 @@ def create_loader(start, arguments):
         supersede=not arguments.default_options,
         packing=packing if job.is_packed else None,
         options=exactstream.LoaderOptions(**options),
+        **create_balance_arguments(start),
     )
 
 
@@ -109,7 +150,7 @@ def convert_result(value, record_type):
 def describe_batch(batch):
     def describe_row(row):
         if isinstance(row, str):
-            return row
+            return str(row)
         lists = (row.token_ids, row.row_ids, row.document_boundaries)
         integer_lists = [list(map(int, values)) for values in lists]
         return records.TokenSequence(
@@ -128,6 +169,23 @@ def describe_batch(batch):
         batch.max_rank_row_count,
         batch.is_last_in_epoch,
         list(batch.dropped_row_ids),
+        batch.global_slot_count,
+    )
+
+
+def describe_balanced_batch(batch, start):
+    def describe_microbatch(microbatch):
+        collated, token_count = microbatch.collated, 0
+        if start.job.is_packed:
+            labels = collated["labels"]
+            collated, token_count = labels[labels != -100].tolist(), labels.size
+        return records.Microbatch(microbatch.row_ids, microbatch.is_last, collated, token_count)
+
+    return msgspec.structs.replace(
+        describe_batch(batch),
+        has_fragments=start.balance.unit == "fragment",
+        microbatches=list(map(describe_microbatch, batch.iterate_microbatches())),
+        global_target_count=batch.global_target_count if start.job.is_packed else None,
     )
 
 
@@ -185,7 +243,8 @@ def consume_batches(loader, start, arguments, recorder):
     failure_signals = []
     signal.signal(signal.SIGUSR2, lambda number, _: failure_signals.append(number))
     for batch_count, batch in enumerate(loader, 1):
-        recorder.write_record(describe_batch(batch))
+        record = describe_balanced_batch(batch, start) if start.balance else describe_batch(batch)
+        recorder.write_record(record)
         if failure_signals:
             raise InjectedTrainingError
         time.sleep(random.expovariate(1) * arguments.step_seconds)
@@ -218,9 +277,20 @@ def cut_connections(*_):
                     connection.shutdown(socket.SHUT_RDWR)
 
 
+def compute_batch_size(job, arguments):
+    """An elastic size is the multiple that is nearest to the target, or the larger of two."""
+    if not (target := job.batch_size_target):
+        return arguments.global_batch_size
+    unit = arguments.process_count // arguments.replica_count * arguments.multiple_of
+    sizes = range(unit, target + unit + 1, unit)
+    return min(sizes, key=lambda size: (abs(size - target), -size))
+
+
 def run_worker(arguments):
     """Run one worker. SIGUSR1 cuts its connections, and SIGTERM calls `request_stop`."""
     signal.signal(signal.SIGUSR1, cut_connections)
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (MAX_OPEN_FILE_COUNT, hard_limit))
     job = records.create_job(arguments.job, arguments.epoch_count)
     if arguments.reference:
         job = msgspec.structs.replace(job, uses_state_dict=False)
@@ -232,15 +302,20 @@ def run_worker(arguments):
         arguments.process_count // arguments.replica_count,
         replica_index,
         arguments.replica_count,
-        arguments.global_batch_size,
+        compute_batch_size(job, arguments),
         dict(zip(job.epoch_counts, arguments.weights if job.is_mixture else [1], strict=True)),
         arguments.read_only,
         arguments.state,
         not arguments.no_faults,
         arguments.transform_faults,
+        msgspec.json.decode(arguments.balance, type=records.Balance | None),
+        bool(arguments.shift_labels),
     )
     recorder = records.Recorder(arguments.record_directory, arguments.launch_name)
     recorder.write_record(start)
+    if arguments.peer_proxy:
+        fault_paths = list_fault_paths(start, arguments.record_directory, "peer-fault")
+        PeerProxy(fault_paths, recorder).install()
     try:
         with create_loader(start, arguments) as loader:
             if job.uses_state_dict and not start.read_only:

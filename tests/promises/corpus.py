@@ -15,6 +15,7 @@ EXTENSIONS = ("jsonl", "jsonl.gz", "jsonl.zst", "parquet", "arrow")
 UNDECODABLE_LINES = (b'{"text": "unterminated', b"[1, 2]", b'{"text": "\xff"}')
 MAX_TOKEN_COUNT = 1000
 MAX_ROW_COUNT = 100_000
+MAX_ROW_COST = 50
 SEQUENCE_LENGTH, SEPARATOR_TOKEN_ID, PADDING_TOKEN_ID = 16, 1, 2
 
 
@@ -41,6 +42,12 @@ class ExpectedRow:
 
 def digest_row(row):
     return f"{row['first_token_id']}:{zlib.crc32(row['text'].encode())}"
+
+
+def get_row_cost(value):
+    """Return a long-tailed `row_cost` of a digest, a sequence or a fragment. It can be 0."""
+    checksum = zlib.crc32(str(value if isinstance(value, str) else value.row_ids[0]).encode())
+    return checksum % (8 if checksum % 11 else MAX_ROW_COST + 1)
 
 
 def find_source(row):

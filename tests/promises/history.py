@@ -96,7 +96,10 @@ class History:
         self.runs = group_runs(self.workers)
         self.writing_runs = {run.number: run for run in self.runs if not run.start.read_only}
         self.last_run = self.writing_runs[max(self.writing_runs)]
-        self.reference_runs = group_runs(list_workers(reference_logs))
+        reference_runs = group_runs(list_workers(reference_logs))
+        self.reference_runs = [run for run in reference_runs if not run.start.read_only]
+        # For an elastic job, one run that never changes its batch size.
+        self.sequence_run = next((run for run in reference_runs if run.start.read_only), None)
         self.rollbacks = sorted(select_records(logs, records.RolledBack), key=lambda r: r.time)
         self.audits = sorted(select_records(logs, records.Audited), key=lambda r: r.time)
         self.exits = select_records(logs, records.Exited)

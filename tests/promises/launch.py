@@ -68,22 +68,27 @@ def record_reference(job_name, corpus_location, record_directory):
     shutil.rmtree(record_directory / "reference", ignore_errors=True)
     history = read_history(record_directory)
     changes = history.last_run.settings_changes
+
+    def run_launch(name, options):
+        options |= NO_FAULT_OPTIONS | {
+            "job": job_name,
+            "epoch_count": history.job.epoch_counts["web"],
+            "corpus_location": corpus_location,
+            "checkpoint_location": checkpoint_directory,
+            "step_seconds": 0,
+            "reference": [],
+        }
+        launch = start_workers(name, 1, record_directory / "reference", options)
+        try:
+            launch.wait_for_exit()
+        finally:
+            launch.processes[0].kill()
+
     with tempfile.TemporaryDirectory() as checkpoint_directory:
-        for index, (step, global_batch_size, weights) in enumerate(changes):
-            options = NO_FAULT_OPTIONS | {
-                "job": job_name,
-                "epoch_count": history.job.epoch_counts["web"],
-                "corpus_location": corpus_location,
-                "checkpoint_location": checkpoint_directory,
-                "global_batch_size": global_batch_size,
-                "weights": list(weights),
-                "step_seconds": 0,
-                "reference": [],
-            }
+        if history.job.batch_size_target:  # All of its steps have the target size.
+            run_launch("reference-sequence", {"read_only": []})
+        for index, (step, size, weights) in enumerate(changes):
+            options = {"global_batch_size": size, "multiple_of": size, "weights": list(weights)}
             if index + 1 < len(changes):
                 options["step_count"] = changes[index + 1][0] - step
-            launch = start_workers(f"reference-{index}", 1, record_directory / "reference", options)
-            try:
-                launch.wait_for_exit()
-            finally:
-                launch.processes[0].kill()
+            run_launch(f"reference-{index}", options)

@@ -18,6 +18,8 @@ class Job(Struct, frozen=True):
     retained_checkpoint_count: int | None = None
     uses_state_dict: bool = False
     split_count: int = 24
+    is_balanced: bool = False  # Each launch draws its `Balance`.
+    batch_size_target: int | None = None  # That of an `ElasticBatchSize`.
 
     @property
     def is_mixture(self):
@@ -37,6 +39,15 @@ def create_job(name, epoch_count):
         "mixed-state-dict": Job(mixture, uses_state_dict=True),
         "relayed-plain": Job(single, split_count=96),
         "relayed-packed-mixed": Job(mixture, is_packed=True, split_count=72),
+        "balanced-plain": Job(single, split_count=5, is_balanced=True),
+        "balanced-drop-last": Job(single, drop_last=True, is_balanced=True),
+        "balanced-packed": Job(single, is_packed=True, split_count=10, is_balanced=True),
+        "balanced-packed-mixed": Job(repeating, is_packed=True, is_balanced=True),
+        "balanced-mixed-state-dict": Job(mixture, uses_state_dict=True, is_balanced=True),
+        "elastic-plain": Job(single, is_balanced=True, batch_size_target=24),
+        "elastic-packed-mixed": Job(
+            mixture, is_packed=True, is_balanced=True, batch_size_target=20
+        ),
     }[name]
 
 
@@ -48,6 +59,19 @@ JOB_NAMES = (
     "mixed-state-dict",
 )
 RELAYED_JOB_NAMES = ("relayed-plain", "relayed-packed-mixed")
+BALANCED_JOB_NAMES = (
+    *("balanced-plain", "balanced-drop-last", "balanced-packed", "balanced-packed-mixed"),
+    *("balanced-mixed-state-dict", "elastic-plain", "elastic-packed-mixed"),
+)
+
+
+class Balance(Struct, frozen=True):
+    """The fields of `BalanceOptions`. The `row_cost` is `corpus.get_row_cost`."""
+
+    unit: str | None = None
+    attention_cost: float = 0
+    has_row_cost: bool = False
+    max_microbatch_tokens: int | None = None
 
 
 class SavedCheckpoint(Struct):
@@ -91,6 +115,13 @@ class Item(Struct, array_like=True):
     fragment_index: int
 
 
+class Microbatch(Struct, array_like=True):
+    row_ids: list[int]
+    is_last: bool
+    collated: list | None  # The rows, or with packing the labels other than -100.
+    collated_token_count: int
+
+
 class Record(Struct, tag=True, kw_only=True):
     time: float = msgspec.field(default_factory=time.time)
 
@@ -108,6 +139,8 @@ class Started(Record):
     state: dict | None
     expects_faults: bool
     expects_transform_faults: bool = False
+    balance: Balance | None = None
+    shift_labels: bool = False
 
 
 class Joined(Record):
@@ -123,6 +156,10 @@ class Received(Record):
     max_rank_row_count: int
     is_last_in_epoch: bool
     dropped_row_ids: list[int]
+    global_slot_count: int
+    has_fragments: bool = False
+    microbatches: list[Microbatch] = []  # Only with `balance`.
+    global_target_count: int | None = None
 
 
 class ReportAllowed(Record):
@@ -172,6 +209,10 @@ class SurvivalExpected(Record):
     launch_name: str
 
 
+class PeerFaultInjected(Record):
+    name: str
+
+
 class Audited(Record):
     start_time: float
     checkpoints: list[SavedCheckpoint]
@@ -189,6 +230,7 @@ AnyRecord = (
     | RolledBack
     | Exited
     | SurvivalExpected
+    | PeerFaultInjected
     | Audited
 )
 

@@ -2,15 +2,18 @@
 
 import math
 from collections import Counter, defaultdict
-from itertools import count, pairwise, takewhile
+from itertools import count, pairwise, takewhile, zip_longest
+from operator import attrgetter
 
 from tests.promises import corpus
 from tests.promises.assignment_checks import (
     AssignmentChecker,
     check_slots,
     get_item_key,
+    list_whole_items,
     sort_items,
 )
+from tests.promises.fragments import split_item
 from tests.promises.history import list_applicable_rollbacks
 
 
@@ -45,6 +48,21 @@ def has_expected_content(item, sequence_length=corpus.SEQUENCE_LENGTH):
     return is_full and item.value.token_ids == expected and [item.row_id] == item.value.row_ids[:1]
 
 
+def check_item(item, batch):
+    """Yield violation names."""
+    if isinstance(value := item.value, str):
+        if not has_expected_content(item):
+            yield "content"
+        return
+    length = len(value.token_ids) if batch.has_fragments else corpus.SEQUENCE_LENGTH
+    if not has_expected_content(item, length):
+        yield "content"
+    if value.next_token_id != get_next_token_id(item, corpus.generate_rows(item.source)):
+        yield "next_token"
+    if batch.has_fragments and (len(value.row_ids) > 1 or value.padding_token_count or not length):
+        yield "fragment"
+
+
 def check_items(history):
     for worker in history.workers:
         for batch in worker.batches:
@@ -53,32 +71,37 @@ def check_items(history):
                 row_ids = {row_id for row_id, _, _ in list_token_ranges(item)}
                 if not row_ids <= corpus.get_good_row_ids(item.source):
                     yield "bad_row_delivered", f"{context}: {item}"
-                elif not has_expected_content(item):
-                    yield "content", f"{context}: {item}"
+                else:
+                    yield from ((name, f"{context}: {item}") for name in check_item(item, batch))
+
+
+get_stated_fields = attrgetter(
+    "global_row_count", "max_rank_row_count", "global_slot_count", "epoch", "is_last_in_epoch"
+)
 
 
 def check_step_sizes(history):
     for run in history.runs:
         for step, batches in run.complete_steps.items():
             sizes = [len(batch.items) for batch in batches]
-            expected = (sum(sizes), max(sizes), batches[0].epoch, batches[0].is_last_in_epoch)
-            stated = {
-                (b.global_row_count, b.max_rank_row_count, b.epoch, b.is_last_in_epoch)
-                for b in batches
-            }
+            slot_count, first = len(list_whole_items(batches)), batches[0]
+            expected = (sum(sizes), max(sizes), slot_count, first.epoch, first.is_last_in_epoch)
+            stated = set(map(get_stated_fields, batches))
             if stated != {expected}:
                 yield "batch_fields", f"{run}, step {step}: expected {expected}, got {stated}"
             maximum = run.start.global_batch_size
             minimum = 1 if batches[0].is_last_in_epoch and not history.job.drop_last else maximum
-            if not minimum <= sum(sizes) <= maximum:
-                yield "step_size", f"{run}, step {step}: {sum(sizes)} rows"
+            if not minimum <= slot_count <= maximum:
+                yield "step_size", f"{run}, step {step}: {slot_count} rows"
 
 
 def check_replicas(history):
     for run in history.runs:
         for worker in run.workers:
             for batch in worker.batches:
-                if batch.items != run.batches[batch.step][worker.start.rank].items:
+                other = run.batches[batch.step][worker.start.rank]
+                row_ids = [[m.row_ids for m in b.microbatches] for b in (batch, other)]
+                if batch.items != other.items or row_ids[0] != row_ids[1]:
                     yield "replica", f"{run}, rank {worker.start.rank}, step {batch.step}"
 
 
@@ -87,7 +110,8 @@ def check_step_equality(history):
     first_items, first_keys = {}, {}
     for run in (*history.reference_runs, *history.runs):
         for step, batches in run.batches.items():
-            step_key, items = (run.settings_changes, step), sort_items(batches.values())
+            step_key = (run.settings_changes, step)
+            items = [part for item in sort_items(batches.values()) for part in split_item(item)]
             for item in items:
                 if item != first_items.setdefault((step_key, get_item_key(item)), item):
                     yield "step_equality", f"{run}, step {step}: {item}"
@@ -100,23 +124,39 @@ def check_step_equality(history):
             yield "step_equality", f"step {step_key[1]} has {item_key} in only some runs"
 
 
-def check_assignments(history):
+def check_assignments(history, checker=None):
     """A step that only some ranks received has the items that any comparable run got."""
-    checker = AssignmentChecker()
+    checker = checker or AssignmentChecker()
     for run in (*history.reference_runs, *history.runs):
-        world_size = run.start.world_size
+        world_size, balance = run.start.world_size, run.start.balance
         for step, batches in run.batches.items():
             violations = list(check_slots(sort_items(batches.values()), history.job.split_count))
             if complete_batches := history.find_batches(run, step):
-                violations += checker.check_step(batches, world_size, sort_items(complete_batches))
-                yield from ((name, f"{run}, step {step}: {text}") for name, text in violations)
-                continue
-            for rank, batch in batches.items():
-                step_key = (run.settings_changes, step)
+                step_items = list_whole_items(complete_batches)
+                violations += checker.check_step(batches, world_size, step_items, balance)
+            for rank, batch in () if complete_batches else batches.items():
+                step_key = (run.settings_changes, step, balance)
                 violations += checker.compare_batch(step_key, world_size, rank, batch)
-                if abs(len(batch.items) - batch.global_row_count / world_size) >= 1:
+                is_uneven = abs(len(batch.items) - batch.global_row_count / world_size) >= 1
+                if is_uneven and not (balance and balance.unit):
                     violations.append(("equal_batches", f"rank {rank} has {len(batch.items)}"))
             yield from ((name, f"{run}, step {step}: {text}") for name, text in violations)
+
+
+def check_elastic_sequence(history):
+    """At any worker counts, the steps of an elastic job together hold the same items."""
+
+    def list_items(last_run):
+        steps = (history.find_batches(run, step) for run, step in last_run.iterate_lineage())
+        known_steps = takewhile(lambda batches: batches is not None, steps)
+        return [item for batches in known_steps for item in list_whole_items(batches)]
+
+    if history.sequence_run:
+        expected, items = list_items(history.sequence_run), list_items(history.last_run)
+        for index, pair in enumerate(zip_longest(expected, items)):
+            if pair[0] != pair[1]:
+                yield "elastic_sequence", f"item {index}: expected {pair[0]}, got {pair[1]}"
+                return
 
 
 class DeliveryTally:
@@ -159,7 +199,7 @@ class DeliveryTally:
             yield "gap", f"epoch {epoch} of {source} lacks {len(missing)} rows: {min(missing)}, ..."
 
     def add_step(self, batches, global_batch_size, is_skipped):
-        items = sort_items(batches)
+        items = list_whole_items(batches)
         if items and items[0].slot <= self.last_slot:
             yield "slot", f"slot {items[0].slot} follows slot {self.last_slot}"
         self.last_slot = items[-1].slot if items else self.last_slot
@@ -189,12 +229,13 @@ class DeliveryTally:
 
 def check_mixture_shares(tally, start, batches):
     weights = {name: weight for name, weight in start.weights.items() if weight}
-    counts = Counter(item.source for batch in batches for item in batch.items)
+    counts = Counter(item.source for item in list_whole_items(batches))
     if counts.keys() - weights.keys():
         yield "paused_source", f"counts {dict(counts)}, weights {start.weights}"
     if len(weights) < 2 or tally.has_unknown_steps or any(map(tally.is_finished, weights)):
         return
-    factor = 5 if start.job.split_count % start.global_batch_size else 2
+    is_aligned = start.job.split_count % start.global_batch_size == 0
+    factor = 2 if is_aligned and not start.job.batch_size_target else 5
     for name, weight in weights.items():
         error = abs(counts[name] - counts.total() * weight / sum(weights.values()))
         if error >= factor * math.ceil(math.log2(len(weights))):
@@ -220,7 +261,8 @@ def iterate_skipped_row_ids(history, run, first_step, epoch):
     skipped_steps -= run.batches.keys()
     for step in takewhile(skipped_steps.__contains__, count(first_step)):
         for batch in history.find_batches(run, step) or ():
-            yield from (item.row_id for item in batch.items if item.epoch == epoch)
+            items = (item for item in batch.items if item.epoch == epoch)
+            yield from (row_id for item in items for row_id, _, _ in list_token_ranges(item))
 
 
 def check_lineage(history, last_run, tally):
@@ -228,7 +270,8 @@ def check_lineage(history, last_run, tally):
         if (batches := history.find_batches(run, step)) is None:
             tally.has_unknown_steps = True
             continue
-        violations = [] if history.job.is_mixture else list(check_round_order(tally, batches))
+        has_row_rounds = not (history.job.is_mixture or history.job.is_packed)
+        violations = list(check_round_order(tally, batches)) if has_row_rounds else []
         violations += tally.add_step(batches, run.start.global_batch_size, step not in run.batches)
         if batches[0].is_last_in_epoch and not history.job.is_mixture:
             skipped_ids = set(iterate_skipped_row_ids(history, run, step + 1, batches[0].epoch))

@@ -11,6 +11,8 @@ from tests.promises.launch import NO_FAULT_OPTIONS
 from tests.promises.records import Closed, SaveFinished, read_logs
 from tests.promises.row_checks import check_exactly_once
 
+FRAGMENT_OPTIONS = {"balance": '{"unit": "fragment", "max_microbatch_tokens": 24}'}
+
 
 def find_violations_after(alter_sample, record_directory):
     logs, reference_logs = read_logs(record_directory), read_logs(record_directory / "reference")
@@ -24,6 +26,7 @@ def find_violations_after(alter_sample, record_directory):
         ("plain", "minio", 2, ["roll_back_live_run", "kill_store"]),
         ("packed-mixed", "posix", 1, ["kill_coordinator", "supersede_paused_run"]),
         ("packed-mixed-repeating", "minio", 1, ["fail_host_briefly", "kill_pipeline_process"]),
+        ("balanced-plain", "posix", 2, ["block_peer_traffic", "pause_peer_traffic"]),
     ],
 )
 def test_history_keeps_the_promises(job_name, store_name, epoch_count, fault_names, tmp_path):
@@ -42,9 +45,12 @@ def test_history_keeps_the_promises(job_name, store_name, epoch_count, fault_nam
     assert find_violations(history) == {}
 
 
-@pytest.mark.parametrize(("job_name", "epoch_count"), [("plain", 2), ("packed-mixed", 1)])
-def test_altered_histories_violate_the_promises(job_name, epoch_count, tmp_path):
-    record_scripted_job(job_name, tmp_path, epoch_count=epoch_count)
+@pytest.mark.parametrize(
+    ("job_name", "epoch_count", "last_options"),
+    [("plain", 2, {}), ("packed-mixed", 1, {}), ("elastic-packed-mixed", 1, FRAGMENT_OPTIONS)],
+)
+def test_altered_histories_violate_the_promises(job_name, epoch_count, last_options, tmp_path):
+    record_scripted_job(job_name, tmp_path, epoch_count=epoch_count, **last_options)
     assert find_violations(read_history(tmp_path / "records")) == {}
     for alter_sample, expected_names, altered_job_name in ALTERATIONS:
         if altered_job_name == job_name:

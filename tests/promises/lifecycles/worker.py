@@ -32,10 +32,6 @@ class WorkerArguments(msgspec.Struct):
     failing_process_index: int | None = None
 
 
-class UnencodableDigest(str):
-    """Only pickle can copy it, so a rank to which its row moves transforms that row again."""
-
-
 def keep_row(modulus, row):
     key = row["first_token_id"] if "text" in row else row["token_ids"][0]
     return key // corpus.MAX_TOKEN_COUNT % modulus != 0
@@ -52,7 +48,7 @@ def create_transform(is_packed, has_unencodable_results, is_batched):
         if is_packed:
             return corpus.tokenize_row(row) if "text" in row else row["token_ids"]
         is_unencodable = has_unencodable_results and not keep_row(7, row)
-        return UnencodableDigest(digest_row(row)) if is_unencodable else digest_row(row)
+        return (client.UnencodableDigest if is_unencodable else str)(digest_row(row))
 
     return (lambda rows: list(map(transform_row, rows))) if is_batched else transform_row
 
