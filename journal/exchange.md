@@ -27,5 +27,10 @@ owner whoever has reported it, so a batch will not change when splits move betwe
 - **Checksums per message were not enough.** A proxy that repeats a TCP segment's data turned one reply into two valid ones, and the
   second answered the next request. With equal item counts, that would have delivered wrong rows without an error. A reply's checksum
   is now seeded with its request. The same test then showed that a repeated proof passed for a request, so the handshake has its own seed.
+- **The first version made 0.2 programs hang.** A rank that read 30 batches ahead, or a replica that did not iterate, stopped the others
+  within three steps, because a worker offers only the steps that its own consumer is about to need. A consumer that waits for 0.1 s now sends
+  a demand, and the lagging owners build twice the missing steps, within their memory limits.
+- **The first encoding copied shared objects.** With `{"input_ids": a, "labels": a}` and a mask applied in place, a moved row then differed
+  from one that stayed. The encoding now has references, as pickle has.
 - **`verify` numbered a split's items by their order in one rank's log.** Once they can be on several ranks, that order is lost. Batches
   now expose `slots` and `fragment_indices`, and `verify` repeats the assignment from them.

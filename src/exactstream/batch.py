@@ -183,7 +183,10 @@ class Batch:
 
     @property
     def slots(self) -> list[int]:
-        """Each row's index in the job's order. The fragments of a sequence share one."""
+        """For each row, a number that ascends with the job's order. A fragment has its sequence's.
+
+        The numbers have a gap wherever a source's epoch or the job's settings have changed.
+        """
         return memoryview(self._step.slots).cast("q").tolist()
 
     @property

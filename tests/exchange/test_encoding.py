@@ -126,4 +126,4 @@ def test_circular_value_is_refused():
 @pytest.mark.parametrize("class_name", [("tabnanny", "NannyNag"), (__name__, "Plain")])
 def test_decoding_creates_only_imported_record_classes(class_name):
     with pytest.raises(UnencodableError, match="has not imported"):
-        decode_item(msgspec.msgpack.encode(["dataclass", *class_name, None]))
+        decode_item(msgspec.msgpack.encode(["dataclass", *class_name, [None]]))

@@ -46,7 +46,8 @@ MUTATIONS = [
         "runtime/delivery.py",
         "self._consumed_boundary = step.boundary",
         "active = step.step == 0 and getattr(self.step_queue._pipeline, '_scheduler', None)\n"
-        "        self._consumed_boundary = (active.sequencer.builder if active else step).boundary",
+        "        step.boundary = (active.sequencer.builder if active else step).boundary\n"
+        "        self._consumed_boundary = step.boundary",
         f"{_LOADER_TESTS}::test_checkpoint_excludes_prefetched_rows",
         "rows were lost or repeated",
     ),

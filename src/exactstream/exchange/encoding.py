@@ -1,6 +1,7 @@
 """Encodes an item for another worker. Decoding imports no module and calls no code of the user.
 
-A value keeps its exact type. The result is MessagePack in which every array starts with a tag.
+A value keeps its exact types, and its shared objects stay shared, as with pickle. The result is
+MessagePack in which an array that stands for an object starts with a tag.
 """
 
 import dataclasses
@@ -10,6 +11,7 @@ import sys
 import uuid
 from collections import OrderedDict
 from collections.abc import Callable
+from itertools import chain
 from typing import Any
 
 import msgspec
@@ -34,62 +36,96 @@ class UnencodableError(Exception):
 def encode_item(item: Any) -> bytes:
     """Raises `UnencodableError`."""
     try:
-        return msgspec.msgpack.encode(_convert_value(item))
+        return msgspec.msgpack.encode(_Converter().convert_value(item))
     except (OverflowError, UnicodeError, RecursionError, msgspec.EncodeError) as error:
         raise UnencodableError(repr(error)) from error
 
 
 def decode_item(data: bytes | memoryview) -> Any:
     """Raises `UnencodableError` if this process lacks a class of the item."""
-    return _restore_value(msgspec.msgpack.decode(data))
+    objects: list[Any] = []
+
+    def restore_value(value: Any) -> Any:
+        if type(value) is not list:
+            return value
+        tag, *arguments = value
+        if tag == "reference":
+            return objects[arguments[0]]
+        if tag in _CONTAINER_RESTORERS:
+            arguments[-1] = list(map(restore_value, arguments[-1]))
+        objects.append((_CONTAINER_RESTORERS.get(tag) or _LEAF_RESTORERS[tag])(*arguments))
+        return objects[-1]
+
+    return restore_value(msgspec.msgpack.decode(data))
 
 
-def _convert_value(value: Any) -> Any:
-    value_type = type(value)
-    if value_type in _SCALAR_TYPES:
-        return value
+class _Converter:
+    """Numbers the objects in the order of their completion, so that shared ones stay shared."""
+
+    def __init__(self) -> None:
+        self._objects: dict[int, tuple[int, Any]] = {}  # By `id`, which the reference keeps unique.
+
+    def convert_value(self, value: Any) -> Any:
+        if type(value) in _SCALAR_TYPES:
+            return value
+        if known := self._objects.get(id(value)):
+            return ("reference", known[0])
+        if not (result := _describe_leaf(value)):
+            *header, parts = _describe_container(value)
+            result = (*header, list(map(self.convert_value, parts)))
+        self._objects[id(value)] = (len(self._objects), value)
+        return result
+
+
+def _describe_leaf(value: Any) -> tuple[Any, ...] | None:
+    """Return the tag and the data of a value that holds no other object."""
+    value_type, torch = type(value), sys.modules.get("torch")
     name = value_type.__name__
-    if _COLLECTION_TYPES.get(name) is value_type:
-        if _SCALAR_TYPES.issuperset(map(type, value)):
-            return ("scalars", name, list(value))
-        return ("collection", name, list(map(_convert_value, value)))
-    if _MAPPING_TYPES.get(name) is value_type:
-        return ("mapping", name, *(list(map(_convert_value, v)) for v in (value, value.values())))
     if value_type is np.ndarray and value.dtype.kind in _NUMPY_KINDS and value.dtype.itemsize:
-        return ("array", value.dtype.str, value.shape, value.tobytes())
+        order = "F" if np.isfortran(value) else "C"
+        return ("array", value.dtype.str, value.shape, order, value.tobytes(order))
+    if _COLLECTION_TYPES.get(name) is value_type and _SCALAR_TYPES.issuperset(map(type, value)):
+        return ("scalars", name, list(value))
     if isinstance(value, np.generic) and value.dtype.kind in "biufcmM":
         return ("array scalar", value.dtype.str, value.tobytes())
-    if value_type.__module__ == PackedSequence.__module__ and isinstance(value, PackedSequence):
-        fields = (_convert_value(getattr(value, field)) for field in _SEQUENCE_FIELDS)
-        return ("sequence", value_type is PackedFragment, *fields)
-    return _convert_other_value(value)
-
-
-def _convert_other_value(value: Any) -> Any:
-    value_type, torch = type(value), sys.modules.get("torch")
     if torch and value_type is torch.Tensor and _is_plain_tensor(value, torch):
-        data = value.reshape(-1).contiguous().view(torch.uint8).numpy().tobytes()
+        copy = torch.empty(value.numel(), dtype=value.dtype).copy_(value.reshape(-1))
+        data = copy.view(torch.uint8).numpy().tobytes() if value.numel() else b""
         return ("tensor", str(value.dtype).removeprefix("torch."), tuple(value.shape), data)
     if value_type is bytearray:
         return ("bytearray", bytes(value))
     if value_type in (decimal.Decimal, uuid.UUID):
-        return (value_type.__name__, str(value))
+        return (name, str(value))
     if value_type is datetime.timedelta:
         return ("timedelta", value.days, value.seconds, value.microseconds)
-    if _TIME_TYPES.get(value_type.__name__) is value_type and not getattr(value, "fold", 0):
+    if _TIME_TYPES.get(name) is value_type and not getattr(value, "fold", 0):
         time_zone = getattr(value, "tzinfo", None)
         if time_zone is None or time_zone is datetime.UTC:
-            return ("time", value_type.__name__, value.isoformat())
+            return ("time", name, value.isoformat())
+    return None
+
+
+def _describe_container(value: Any) -> tuple[Any, ...]:
+    """Return the tag, its arguments, and last the objects inside `value`."""
+    value_type = type(value)
+    name = value_type.__name__
+    if _COLLECTION_TYPES.get(name) is value_type:
+        return ("collection", name, value)
+    if _MAPPING_TYPES.get(name) is value_type and not getattr(value, "__dict__", None):
+        return ("mapping", name, chain.from_iterable(value.items()))
+    if value_type.__module__ == PackedSequence.__module__ and isinstance(value, PackedSequence):
+        fields = (getattr(value, field) for field in _SEQUENCE_FIELDS)
+        return ("sequence", value_type is PackedFragment, fields)
     class_name = (value_type.__module__, value_type.__qualname__)
     if _find_record_class(*class_name) is value_type:
         if isinstance(value, tuple):
-            return ("named tuple", *class_name, list(map(_convert_value, value)))
-        return ("dataclass", *class_name, _convert_value(object.__getstate__(value)))
+            return ("named tuple", *class_name, value)
+        return ("dataclass", *class_name, [object.__getstate__(value)])
     raise UnencodableError(f"a value has the type {'.'.join(class_name)}")
 
 
 def _is_plain_tensor(tensor: Any, torch: Any) -> bool:
-    is_special = tensor.requires_grad or tensor.is_quantized or tensor.is_nested or tensor.is_conj()
+    is_special = tensor.requires_grad or tensor.is_quantized or tensor.is_nested or vars(tensor)
     return bool(tensor.is_cpu and tensor.layout is torch.strided and not is_special)
 
 
@@ -106,12 +142,9 @@ def _find_record_class(module_name: str, qualified_name: str) -> Any:
     return value if is_plain and dataclasses.is_dataclass(value) else None
 
 
-def _restore_value(value: Any) -> Any:
-    return _RESTORERS[value[0]](*value[1:]) if type(value) is list else value
-
-
-def _restore_array(dtype_name: str, shape: list[int], data: bytes) -> Any:
-    return np.frombuffer(bytearray(data), dtype_name).reshape(shape)  # It refuses object arrays.
+def _restore_array(dtype_name: str, shape: list[int], order: Any, data: bytes) -> Any:
+    array = np.frombuffer(bytearray(data), dtype_name)  # It refuses object arrays.
+    return array.reshape(shape, order=order)
 
 
 def _restore_tensor(dtype_name: str, shape: list[int], data: bytes) -> Any:
@@ -129,10 +162,9 @@ def _get_record_class(module_name: str, qualified_name: str) -> Any:
     return record_class
 
 
-def _restore_dataclass(module_name: str, qualified_name: str, encoded_state: Any) -> Any:
+def _restore_dataclass(module_name: str, qualified_name: str, states: list[Any]) -> Any:
     instance = object.__new__(_get_record_class(module_name, qualified_name))
-    state = _restore_value(encoded_state)
-    attributes, slot_values = state if isinstance(state, tuple) else (state, {})
+    attributes, slot_values = states[0] if isinstance(states[0], tuple) else (states[0], {})
     if attributes:
         vars(instance).update(attributes)
     for name, value in slot_values.items():
@@ -140,25 +172,27 @@ def _restore_dataclass(module_name: str, qualified_name: str, encoded_state: Any
     return instance
 
 
-_RESTORERS: dict[str, Callable[..., Any]] = {
-    "scalars": lambda name, values: _COLLECTION_TYPES[name](values),
-    "collection": lambda name, values: _COLLECTION_TYPES[name](map(_restore_value, values)),
-    "mapping": lambda name, keys, values: _MAPPING_TYPES[name](
-        zip(map(_restore_value, keys), map(_restore_value, values), strict=True)
-    ),
+_LEAF_RESTORERS: dict[str, Callable[..., Any]] = {
     "array": _restore_array,
+    "scalars": lambda name, values: _COLLECTION_TYPES[name](values),
     "array scalar": lambda dtype_name, data: np.frombuffer(data, dtype_name)[0],
-    "sequence": lambda is_fragment, *fields: (PackedFragment if is_fragment else PackedSequence)(
-        *map(_restore_value, fields)
-    ),
     "tensor": _restore_tensor,
     "bytearray": bytearray,
     "Decimal": decimal.Decimal,
     "UUID": uuid.UUID,
     "timedelta": datetime.timedelta,
     "time": lambda name, text: _TIME_TYPES[name].fromisoformat(text),
+}
+_CONTAINER_RESTORERS: dict[str, Callable[..., Any]] = {
+    "collection": lambda name, values: _COLLECTION_TYPES[name](values),
+    "mapping": lambda name, values: _MAPPING_TYPES[name](
+        zip(values[::2], values[1::2], strict=True)
+    ),
+    "sequence": lambda is_fragment, fields: (PackedFragment if is_fragment else PackedSequence)(
+        *fields
+    ),
     "named tuple": lambda module_name, name, values: tuple.__new__(
-        _get_record_class(module_name, name), map(_restore_value, values)
+        _get_record_class(module_name, name), values
     ),
     "dataclass": _restore_dataclass,
 }

@@ -32,6 +32,7 @@ from exactstream.exchange.messages import (
     PlanEnd,
     RelayedReply,
     RelayedRequest,
+    StepDemand,
     StepPlan,
 )
 from exactstream.exchange.peers import PeerClient, PeerServer
@@ -41,6 +42,7 @@ from exactstream.order.steps import ROW_ID, SOURCE_EPOCH, SOURCE_INDEX, StepSumm
 from exactstream.threads import DaemonThreadPool
 
 _DIRECT_RETRY_SECONDS = 30.0  # After a failed connection, an owner's items are relayed this long.
+_DEMAND_SECONDS = 0.1  # Shorter waits for a plan are common, as at a resume.
 
 logger = logging.getLogger(__name__)
 
@@ -64,6 +66,7 @@ class ExchangeContext(NamedTuple):
         send_message: Sends to the coordinator, reliably and in order.
         start_task: Runs a coroutine in the event loop, and fails the run if it raises.
         transform_rows: Reads and transforms row IDs of a source index and epoch. It blocks.
+        demand_step: Has this worker offer the steps up to that one, however far it is behind.
     """
 
     key: bytes
@@ -74,6 +77,7 @@ class ExchangeContext(NamedTuple):
     send_message: Callable[[ExchangeRequest], None]
     start_task: Callable[[Coroutine[Any, Any, None]], asyncio.Task[None]]
     transform_rows: Callable[[int, int, list[int]], list[Any]]
+    demand_step: Callable[[int], None]
 
 
 class ItemExchange:
@@ -117,6 +121,15 @@ class ItemExchange:
         self._context.send_message(ItemReport(self._address, reports, field_types))
         self._fail_unplanned_steps()
 
+    def handle_wait(self, step: int) -> None:
+        """The consumer has started to wait for `step`."""
+
+        def send_demand() -> None:
+            if step in self._unplanned:
+                self._context.send_message(StepDemand(step))
+
+        asyncio.get_running_loop().call_later(_DEMAND_SECONDS, send_demand)
+
     def handle_message(self, message: ExchangeEvent) -> None:
         if isinstance(message, ItemPlans):
             self.released_step = message.released_step
@@ -128,6 +141,8 @@ class ItemExchange:
         elif isinstance(message, PlanEnd):
             self._plan_end = message
             self._fail_unplanned_steps()
+        elif isinstance(message, StepDemand):
+            self._context.demand_step(message.step)
         elif isinstance(message, RelayedRequest):
             frame = b""  # The consumer repeats a request that has arrived corrupt.
             with suppress(CorruptFrameError):

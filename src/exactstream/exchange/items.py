@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable
-from numbers import Real
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 import msgspec
@@ -124,9 +124,12 @@ def _call_row_cost(row_cost: Callable[[Any], float], item: Any, row_id: int) -> 
         raise TransformError(
             f"row_cost raised {redact_secrets(repr(error))} for row ID {row_id}"
         ) from error
-    if not isinstance(cost, Real) or not 0 <= float(cost) <= _MAX_COST:
+    number = math.nan
+    with suppress(TypeError, ValueError, OverflowError, RuntimeError):  # A tensor may be one too.
+        number = math.nan if isinstance(cost, str | bytes) else float(cost)
+    if not 0 <= number <= _MAX_COST:
         raise TransformError(
             f"row_cost must return a number from 0 to {_MAX_COST:g}, "
             f"got {cost!r:.100} for row ID {row_id}"
         )
-    return float(cost)
+    return number

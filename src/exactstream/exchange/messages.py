@@ -39,6 +39,12 @@ class ItemReceipt(Message, frozen=True):
     stop_step: int
 
 
+class StepDemand(Message, frozen=True):
+    """A consumer waits for the plan of `step`. It is passed to the workers that delay that."""
+
+    step: int
+
+
 class RelayedRequest(Message, frozen=True):
     """A request that passes through the coordinator, because no direct connection works.
 
@@ -64,5 +70,5 @@ class PlanEnd(Message, frozen=True):
     reason: str
 
 
-ExchangeRequest = ItemReport | ItemReceipt | RelayedRequest | RelayedReply
-ExchangeEvent = ItemPlans | PlanEnd | RelayedRequest | RelayedReply
+ExchangeRequest = ItemReport | ItemReceipt | StepDemand | RelayedRequest | RelayedReply
+ExchangeEvent = ItemPlans | PlanEnd | StepDemand | RelayedRequest | RelayedReply

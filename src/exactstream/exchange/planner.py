@@ -20,6 +20,7 @@ from exactstream.exchange.messages import (
     PlanEnd,
     RelayedReply,
     RelayedRequest,
+    StepDemand,
     StepPlan,
 )
 
@@ -52,6 +53,7 @@ class ExchangePlanner:
         self._receipt_steps = dict.fromkeys(range(worker_count), 0)  # Of those that still train.
         self._receipt_step_counts = Counter({0: worker_count})
         self._planned_step_count = 0
+        self._demanded_step = -1
         self._announced_stop_step = math.inf
         self._open_relays: set[tuple[int, int, int]] = set()  # Owner, consumer and request ID.
 
@@ -68,6 +70,12 @@ class ExchangePlanner:
                 self.close_consumer(worker)
                 self._receipt_steps[worker] = message.stop_step
                 self._receipt_step_counts[message.stop_step] += 1
+        elif isinstance(message, StepDemand):
+            if message.step > self._demanded_step:
+                self._demanded_step = message.step
+                for other, stop_step in enumerate(self._report_stop_steps):
+                    if stop_step <= message.step:
+                        self._send_message(other, message)
         else:
             if isinstance(message, RelayedRequest):
                 self._open_relays.add((message.peer, worker, message.request_id))

@@ -71,6 +71,7 @@ class PipelineClient(StepQueue):
         self._main_cause: str | None = None
         self._wakeups: SimpleQueue[None] = SimpleQueue()
         self._record_sizes: deque[int] = deque()  # Of the unpickled steps.
+        self._demanded_step_count = 0
         self._release_counts = (0, 0)  # The last result of `_choose_release_counts`.
         self._is_closed = False
         threading.Thread(target=self._run, name="exactstream-prefetch", daemon=True).start()
@@ -138,6 +139,11 @@ class PipelineClient(StepQueue):
             self.fail_run(TransformError(message))
         self.send_event(ProbeFailure(TransformError.__name__, message))
 
+    def _demand_steps(self, step_count: int) -> None:
+        self._demanded_step_count = step_count
+        self._handle.link.send_message("demand_steps", step_count)
+        self.wake_refill_thread()
+
     def _forward_event(self, event: PlannerEvent) -> None:
         self._handle.link.send_message("handle_event", event)
 
@@ -162,9 +168,11 @@ class PipelineClient(StepQueue):
         while len(self._record_sizes) > self._added_step_count - taken_count:
             self._record_sizes.popleft()
         byte_count = sum(self._record_sizes)
-        while not self._is_closed and (step_count := len(self._record_sizes)) < depth:
-            is_full = byte_count > _MAX_BYTES and step_count >= REQUIRED_STEP_COUNT
-            if is_full or (record := self._handle.records.read_record()) is None:
+        while not self._is_closed:
+            is_full = len(self._record_sizes) >= depth or byte_count > _MAX_BYTES
+            if is_full and not self._needs_step(taken_count):
+                break
+            if (record := self._handle.records.read_record()) is None:
                 break
             if (entry := decode_record(record)) is None:
                 self.end_steps(None)
@@ -174,10 +182,14 @@ class PipelineClient(StepQueue):
             self.add_step(entry)
         return True
 
+    def _needs_step(self, taken_count: int) -> bool:
+        required_count = max(taken_count + REQUIRED_STEP_COUNT, self._demanded_step_count)
+        return self._added_step_count < required_count
+
     def _release_steps(self, taken_count: int, has_more_steps: bool) -> None:
         """Report `taken_count` if necessary, and schedule the next refill."""
         step_count = self._added_step_count - taken_count
-        needs_step = has_more_steps and step_count < REQUIRED_STEP_COUNT
+        needs_step = has_more_steps and self._needs_step(taken_count)
         if needs_step or taken_count >= self._release_counts[0]:
             self._release_counts = self._choose_release_counts(taken_count)
             awaited_record = self._added_step_count if needs_step else None

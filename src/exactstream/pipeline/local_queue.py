@@ -32,6 +32,10 @@ class LocalStepQueue(StepQueue):
     def transform_rows(self, source_index: int, epoch: int, row_ids: list[int]) -> list[Any]:
         return self._pipeline.transform_rows(source_index, epoch, row_ids)
 
+    def _demand_steps(self, step_count: int) -> None:
+        self._pipeline.demanded_step_count = step_count
+        self._pipeline.wake_thread()
+
     def close(self) -> None:
         super().close()  # First, because the pipeline returns the freed memory to the system.
         self._pipeline.close()

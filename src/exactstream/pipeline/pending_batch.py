@@ -18,6 +18,6 @@ class PendingBatch:
         self.step = step
         self.is_exchanged = is_exchanged
         self.has_items = not is_exchanged
-        self.is_done = False
+        self.is_done = self.is_awaited = False
         self.collated: Any = None
         self.error: BaseException | None = None

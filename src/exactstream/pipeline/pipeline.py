@@ -92,6 +92,7 @@ class Pipeline:
 
     Attributes:
         consumed_step_count: The steps that no longer count towards the prefetch limits.
+        demanded_step_count: See `Scheduler.demand_steps`. Call `wake_thread` after a change.
         transform_rows: See `transform_requested_rows`.
     """
 
@@ -132,6 +133,7 @@ class Pipeline:
         self._is_closed = self._is_waiting_for_planner = False
         self._step_count = self._item_count = self._byte_count = 0  # Of all built steps.
         self.consumed_step_count = self._released_step_count = self._released_item_count = 0
+        self.demanded_step_count = 0
         self._token_counts: list[float] = []
         self._event_count = 0
         self._failure: PrefetchFailure | None = None
@@ -257,6 +259,7 @@ class Pipeline:
             self._released_step_count += 1
             self._released_item_count += item_count
         now = time.monotonic()
+        scheduler.demand_steps(self.demanded_step_count)
         scheduler.advance_rounds(self._released_step_count, self._released_item_count, now)
         if not processor.gate.has_deferred_events:
             self._unanswered_event = None

@@ -106,6 +106,10 @@ class Scheduler:
             self._plan.change_phase(replaced_ids)
             self._start_phase()
 
+    def demand_steps(self, step_count: int) -> None:
+        """Build this many steps of the run if memory allows, however few have been consumed."""
+        self._depth.demanded_step_count = step_count
+
     def advance_rounds(self, step_count: int, item_count: int, now: float) -> None:
         """Build the steps that are final, and choose how far to work ahead.
 

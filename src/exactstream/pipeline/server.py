@@ -203,6 +203,11 @@ class _PipelineServer:
             self._wake_readers()
             self._release_consumed_steps()
 
+    def demand_steps(self, step_count: int) -> None:
+        if pipeline := self._pipeline:
+            pipeline.demanded_step_count = max(pipeline.demanded_step_count, step_count)
+            pipeline.wake_thread()
+
     def find_blocking_read(self) -> tuple[float, str] | None:
         return self._pipeline.find_blocking_read() if self._pipeline else None
 

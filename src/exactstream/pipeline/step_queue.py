@@ -49,6 +49,9 @@ class BatchStage(Protocol):
     def add_step(self, entry: PrefetchedStep) -> PrefetchedStep:
         """Return `entry` with its `collated`, or with a `pending` that completes later."""
 
+    def handle_wait(self, step: int) -> None:
+        """The consumer has started to wait for the items of `step`."""
+
 
 class ResumeBlocks(NamedTuple):
     """The `JobState.resume_blocks` of a rank's splits, for checkpoints from `step` on."""
@@ -173,6 +176,9 @@ class StepQueue(ABC):
 
     def wait_for_batch(self, pending: PendingBatch, timeout_seconds: float) -> None:
         """Wait until the next step is complete. Raise `queue.Empty` on a timeout, or its error."""
+        if not (pending.has_items or pending.is_awaited):
+            self._stage.handle_wait(pending.step.step)
+            pending.is_awaited = True
         while not pending.is_done:
             self._consumer_wakeups.get(timeout=timeout_seconds)
         if pending.error:
@@ -187,6 +193,10 @@ class StepQueue(ABC):
         if step_count >= self._timer.wake_step_count:
             self._timer.wake_step_count = math.inf
             self.wake_refill_thread()
+
+    def demand_step(self, step: int) -> None:
+        """Queue the steps up to `step`, and as many again, within the limits of memory."""
+        self._demand_steps(self._taken[0] + 2 * (step + 1 - self.boundary.step))
 
     def get_required_round(self) -> int:
         """Return the rounds that other ranks need confirmed to take the same steps."""
@@ -223,6 +233,9 @@ class StepQueue(ABC):
         Raises:
             TransformError: A row is bad, filtered or excluded, or the pipeline has ended.
         """
+
+    @abstractmethod
+    def _demand_steps(self, step_count: int) -> None: ...
 
     @abstractmethod
     def _forward_event(self, event: PlannerEvent) -> None: ...

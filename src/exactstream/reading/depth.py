@@ -21,10 +21,11 @@ class DepthController:
 
     Attributes:
         step_count: The steps that the consumer has taken in this run.
+        demanded_step_count: The steps of this run that a rank which is ahead needs built.
     """
 
     def __init__(self, has_transform: bool) -> None:
-        self.step_count = 0
+        self.step_count = self.demanded_step_count = 0
         self.steps_per_second = _INITIAL_STEPS_PER_SECOND
         self._has_transform = has_transform
         self._max_task_seconds = 0.0
@@ -55,4 +56,5 @@ class DepthController:
             seconds = max(_LOCAL_RESULT_SECONDS, min(seconds, refill_seconds))
         lowest, highest = _RESULT_STEP_COUNTS
         step_count = max(lowest, min(highest, seconds * self.steps_per_second))
-        return min(step_count, _RESULT_RAMP_STEPS * self.step_count)
+        step_count = min(step_count, _RESULT_RAMP_STEPS * self.step_count)
+        return max(step_count, self.demanded_step_count - self.step_count)

@@ -104,6 +104,7 @@ class PrefetchLimits:
         result_count = min(
             depth.count_result_steps(self.has_high_latency) * batch_size,
             self.memory.result_bytes / self.item_bytes / share,
+            read_count,
         )
         if depth.step_count:  # A round is needed at once, so the next is prepared meanwhile.
             result_count = min(max(result_count, split_count + 2 * batch_size), read_count)

@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
+from importlib import import_module
 from typing import TYPE_CHECKING
 
 from exactstream.coordination.transport.network import NetworkThread
@@ -57,6 +58,8 @@ class ExchangeStage:
         self._is_started = False
         self._offer_error: BaseException | None = None
         self._shutdown_reason = ""
+        if resources.balance:  # The import overlaps with the first reads.
+            self._thread.submit_task(partial(import_module, "exactstream.exchange.exchange"))
 
     def add_step(self, entry: PrefetchedStep) -> PrefetchedStep:
         step, is_balanced = entry.step, self._resources.balance is not None
@@ -73,6 +76,9 @@ class ExchangeStage:
             self._thread.submit_task(self._advance_steps)
         return entry._replace(pending=pending)
 
+    def handle_wait(self, step: int) -> None:
+        self._network.call_soon(lambda: self._get_exchange().handle_wait(step))
+
     def start(self, step_queue: StepQueue, is_skipped: Callable[[int], bool]) -> None:
         """Begin once the run's order is final. No item of a skipped step moves."""
         self._step_queue, self._is_skipped = step_queue, is_skipped
@@ -84,7 +90,8 @@ class ExchangeStage:
         self._thread.close()
 
     def handle_message(self, message: ExchangeEvent) -> None:
-        self._get_exchange().handle_message(message)
+        if self._is_started:  # A worker that closes during a replay never starts.
+            self._get_exchange().handle_message(message)
 
     def handle_shutdown(self, reason: str) -> None:
         self._shutdown_reason = reason
@@ -104,15 +111,13 @@ class ExchangeStage:
                 network.open_exchange_socket,
                 network.session.send_exchange_message,
                 network.start_task,
-                self._transform_rows,
+                self._step_queue.transform_rows,
+                self._step_queue.demand_step,
             )
             self.exchange = ItemExchange(context)
             if self._shutdown_reason:
                 self.exchange.handle_shutdown(self._shutdown_reason)
         return self.exchange
-
-    def _transform_rows(self, source_index: int, epoch: int, row_ids: list[int]) -> list[object]:
-        return self._step_queue.transform_rows(source_index, epoch, row_ids)
 
     def _advance_steps(self) -> None:
         disable_wakeup_preemption()
