@@ -28,12 +28,14 @@ def _measure_resume(workspace: Workspace, version, arguments: dict) -> dict:
 
 def compare_resumes(workspace: Workspace) -> None:
     data_directory = create_once(workspace.directory / "long-documents", write_corpus)
+    # All versions read one index, because the first batch's rows decide its time.
+    index_location = workspace.versions[-1].index_files(data_directory, data_directory.name)
     candidates = {}
     for name, case in _CASES.items():
         for gibibytes in _TRAINER_GIBIBYTES:
             for version in workspace.versions:
                 arguments = case | {
-                    "index_location": version.index_files(data_directory, data_directory.name),
+                    "index_location": index_location,
                     "tokenizer_path": download_tokenizer(),
                     "trainer_bytes": int(gibibytes * workspace.scale * 2**30),
                 }
