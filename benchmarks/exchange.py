@@ -22,7 +22,7 @@ from benchmarks.harness.report import format_number, print_table
 from exactstream import BalanceOptions, Loader, PackedCollator, PackingOptions, build_index
 from exactstream.assignment.records import create_packed_records
 from exactstream.coordination.channel import Envelope, decode_frame, encode_frame
-from exactstream.exchange.messages import ItemReceipt, ItemReport
+from exactstream.exchange.messages import ItemReceipt, ItemReport, StepReport
 from exactstream.exchange.planner import ExchangePlanner
 from exactstream.options import create_balance_settings
 from exactstream.order.ragged import number_occurrences
@@ -103,7 +103,9 @@ def measure_coordinator(world_size: int, mean_length: int) -> str:
     )
     for start in range(0, 3 * STEPS_PER_MESSAGE, STEPS_PER_MESSAGE):  # The last one counts.
         steps = range(start, start + STEPS_PER_MESSAGE)
-        reports = [ItemReport(("10.0.0.1", 1), [(s, p.tobytes()) for s in steps]) for p in parts]
+        reports = [
+            ItemReport(("10.0.0.1", 1), [StepReport(s, p.tobytes()) for s in steps]) for p in parts
+        ]
         messages = [*reports, *[ItemReceipt(steps.stop)] * world_size]
         frames = [encode_frame(Envelope(0, 0, message)) for message in messages]
         start_time = time.process_time()

@@ -34,6 +34,7 @@ from exactstream.exchange.messages import (
     RelayedRequest,
     StepDemand,
     StepPlan,
+    StepReport,
 )
 from exactstream.exchange.peers import PeerClient, PeerServer
 from exactstream.order.packing import get_field_types
@@ -115,10 +116,13 @@ class ItemExchange:
             task.add_done_callback(lambda _: listening_socket.close())
         for items, future in steps:
             self._owned_items[items.step], self._unplanned[items.step] = items, future
-        is_reporter = self._context.replica_index == 0
-        reports = [(i.step, i.records.tobytes() if is_reporter else b"") for i, _ in steps]
-        field_types = get_field_types(value for items, _ in steps for value in items.values)
-        self._context.send_message(ItemReport(self._address, reports, field_types))
+        reports = [
+            StepReport(items.step)
+            if self._context.replica_index
+            else StepReport(items.step, items.records.tobytes(), get_field_types(items.values))
+            for items, _ in steps
+        ]
+        self._context.send_message(ItemReport(self._address, reports))
         self._fail_unplanned_steps()
 
     def handle_wait(self, step: int) -> None:

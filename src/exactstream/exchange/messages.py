@@ -1,12 +1,20 @@
 """What a worker's `ItemExchange` and the run's `ExchangePlanner` tell each other."""
 
-from msgspec import Struct, field
+from msgspec import Struct
 
 from exactstream.order.events import Message
 from exactstream.order.steps import StepSummary
 
 PeerAddress = tuple[str, int]  # The host and the port.
 OWNER, SLOT, FRAGMENT, MICROBATCH = range(4)  # The columns of `StepPlan.items`.
+
+
+class StepReport(Struct, frozen=True, array_like=True):
+    """One owner's items. Only the first replica of a rank describes them."""
+
+    step: int
+    records: bytes = b""  # An `ITEM_RECORD` array.
+    field_types: dict[str, str] = {}  # With packing, the dtypes of the transform's other fields.
 
 
 class ItemReport(Message, frozen=True):
@@ -16,9 +24,7 @@ class ItemReport(Message, frozen=True):
     """
 
     address: PeerAddress
-    # Each step, with its `ITEM_RECORD` array. Only the first replica of a rank sends the arrays.
-    steps: list[tuple[int, bytes]]
-    field_types: dict[str, str] = field(default_factory=dict)  # The dtypes of its packed items.
+    steps: list[StepReport]
 
 
 class StepPlan(Struct, frozen=True, array_like=True):

@@ -22,6 +22,7 @@ from exactstream.exchange.messages import (
     RelayedRequest,
     StepDemand,
     StepPlan,
+    StepReport,
 )
 
 _MAX_STEPS_PER_MESSAGE = 16
@@ -47,8 +48,7 @@ class ExchangePlanner:
         self._worker_count = worker_count = world_size * replica_count
         self._send_message = send_message
         self._addresses: dict[int, PeerAddress] = {}
-        self._reports: defaultdict[int, dict[int, bytes]] = defaultdict(dict)  # By step and worker.
-        self._field_types: dict[str, str] = {}
+        self._reports: defaultdict[int, dict[int, StepReport]] = defaultdict(dict)  # By step.
         self._report_stop_steps = [0] * worker_count
         self._receipt_steps = dict.fromkeys(range(worker_count), 0)  # Of those that still train.
         self._receipt_step_counts = Counter({0: worker_count})
@@ -115,10 +115,9 @@ class ExchangePlanner:
 
     def _add_report(self, worker: int, report: ItemReport) -> None:
         self._addresses[worker] = report.address
-        self._field_types |= report.field_types
         steps = []
-        for step, records in report.steps:
-            self._reports[step][worker] = records
+        for step_report in report.steps:
+            self._reports[step := step_report.step][worker] = step_report
             self._report_stop_steps[worker] = step + 1
             if len(self._reports[step]) == self._worker_count:
                 steps.append(step)
@@ -145,13 +144,16 @@ class ExchangePlanner:
     def _plan_step(self, step: int) -> tuple[StepPlan, np.ndarray, list[int], list[int]]:
         """Return the step's summary, all ranks' items and their owners, and each rank's offset."""
         reports = self._reports.pop(step)
-        parts = [reports[rank] for rank in range(self._world_size)]
+        parts, field_types = [], dict[str, str]()
+        for rank in range(self._world_size):
+            parts.append(reports[rank].records)
+            field_types |= reports[rank].field_types
         records = np.frombuffer(b"".join(parts), ITEM_RECORD)
         counts = [len(part) // ITEM_RECORD.itemsize for part in parts]
         indices, microbatches, offsets, summary = assign_step(
             records, self._split_count, self._world_size, self._balance
         )
-        summary = replace(summary, field_types=dict(self._field_types))
+        summary = replace(summary, field_types=field_types)
         owners = np.arange(self._world_size).repeat(counts)[indices]
         columns = (owners, records["slot"][indices], records["fragment"][indices], microbatches)
         items = np.stack(columns, axis=1, dtype="<i8")
