@@ -12,6 +12,7 @@ from benchmarks.reference_job.records import (
     ARRIVAL_RECORD,
     CALL_RECORD,
     COMMIT_RECORD,
+    EXCHANGE_RECORD,
     START_RECORD,
 )
 
@@ -196,6 +197,9 @@ def print_details(log: LaunchLog) -> None:
     steps = log.list_expected_steps(len(waits))
     print("  Long waits, step:s:", *(f"{steps[i]}:{waits[i]:.2f}" for i in long_indices))
     print("  Commits, s:", _join_numbers(list_commit_seconds(log)))
+    if len(counts := log.select_records(EXCHANGE_RECORD)):
+        totals = counts[counts[:, 0] == counts[:, 0].max(), 1:3].sum(axis=0) / 1e6
+        print(f"  MB exchanged by step {counts[:, 0].max():.0f}, relayed:", _join_numbers(totals))
     edges = log.start_time + np.append(np.arange(20), np.arange(20, log.launch.seconds + 1, 10))
     request_counts, _ = np.histogram([time for time, _, _ in requests], edges)
     megabytes = np.diff(_count_downloaded_bytes(log, edges)) / 1e6
