@@ -219,6 +219,8 @@ def report_job(
     machine: Machine, checkout: Path, job: Job, pool: DocumentPool, has_details: bool
 ) -> None:
     logs = read_logs(machine.directory, job)
+    while len(logs) > 1 and not logs[-1].steps and any(log.is_finished for log in logs):
+        logs.pop()  # The schedule was longer than the job.
     for log in logs if has_details else ():
         print_details(log)
     print_report(logs, count_lanes(logs[-1].job), machine.store_limits)

@@ -65,9 +65,9 @@ def write_launch(directory, steps: list[list[list[int]]], first_step=0, job=JOB)
     directory.mkdir()
     ranks = range(len(steps[0]))
     logs = [encode_record(records.START_RECORD, first_step, 1, 1, 3) for _ in ranks]
-    arrival_time = RESTART_SECONDS
+    arrival_time = release_time = RESTART_SECONDS
     for step, rank_row_ids in enumerate(steps, first_step):
-        release_time = arrival_time + ROW_SECONDS * max(map(len, rank_row_ids))
+        release_time = max(release_time, arrival_time) + ROW_SECONDS * max(map(len, rank_row_ids))
         for rank, row_ids in enumerate(rank_row_ids):
             batch = SimpleNamespace(
                 step=step,
@@ -82,7 +82,7 @@ def write_launch(directory, steps: list[list[list[int]]], first_step=0, job=JOB)
                 + encode_record(records.RELEASE_RECORD, step, release_time, *[ROW_SECONDS] * 2)
                 + encode_batch(batch, job, [batch.rows], [ROW_SECONDS * len(row_ids)])
             )
-        arrival_time = release_time + WAKE_UP_SECONDS + WAIT_SECONDS
+        arrival_time = release_time - job.overlap_seconds + WAKE_UP_SECONDS + WAIT_SECONDS
     for rank in ranks:
         (directory / f"rank-{rank}").write_bytes(logs[rank])
     settings = LaunchSettings(job, Launch(len(ranks), release_time, []), None)
@@ -98,6 +98,14 @@ def test_time_budget_accounts_for_the_whole_launch(tmp_path):
     expected = (0.75, 0, 0.25, WAIT_SECONDS, 0, WAKE_UP_SECONDS, 0, RESTART_SECONDS, 1)
     assert budget == pytest.approx(expected)
     assert budget.total == pytest.approx(log.end_time - log.start_time)
+
+
+def test_delay_within_the_overlap_costs_nothing(tmp_path):
+    job = JOB._replace(overlap_seconds=0.2)
+    budget = compute_time_budget(
+        write_launch(tmp_path / "0", [[[0, 1], [2]], [[3], [4, 5]]], 0, job)
+    )
+    assert budget == pytest.approx((0.75, 0, 0.25, 0, 0, 0, 0, RESTART_SECONDS, 1))
 
 
 def test_job_budget_omits_the_compute_of_discarded_steps_but_not_their_waits(tmp_path):
