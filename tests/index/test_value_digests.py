@@ -84,3 +84,12 @@ def test_digests_equal_those_of_release_0_2(row_count, item_count, monkeypatch):
         actual = compute_value_digests(contents, rows).tolist()
         for digests, expected in zip(actual, compute_expected_digests(contents, rows), strict=True):
             assert digests == expected + [0] * (len(digests) - len(expected)), seed
+
+
+def test_numbers_have_the_digests_of_release_0_2():
+    generator = np.random.default_rng(0)
+    floats = generator.random(20_000) * 10.0 ** generator.integers(-8, 20, 20_000)
+    floats = [*floats, *floats.astype(np.float32), *-floats.round(2), 1e-4, 1e15, 1e16, -0.0]
+    rows = [{"float": float(value), "integer": int(value) % 2**63} for value in floats]
+    actual = compute_value_digests([], rows)[:, :3].tolist()
+    assert actual == [digests[:3] for digests in compute_expected_digests([], rows)]

@@ -64,6 +64,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="make a shuffled copy of only these columns (default: all)",
     )
     parser.add_argument(
+        "--key-columns",
+        type=parse_columns,
+        metavar="NAME,...",
+        help="columns whose unique values identify a row in this and all later builds",
+    )
+    parser.add_argument(
         "--allow-damaged", action="store_true", help="keep the complete rows of damaged files"
     )
     parser.add_argument(
@@ -154,6 +160,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             exclude=arguments.exclude,
             paths=paths,
             columns=arguments.columns,
+            key_columns=arguments.key_columns,
             token_files=create_token_options(arguments),
             allow_damaged=arguments.allow_damaged,
             cleaned_paths=arguments.cleaned_path,
@@ -194,6 +201,7 @@ def _estimate_index(arguments: argparse.Namespace, paths: list[str] | None) -> I
             arguments.prefer_in_place,
             token_files,
             arguments.columns,
+            arguments.key_columns,
         )
         return estimate_index(
             data_store, index_store, files, options, arguments.allow_damaged, storage

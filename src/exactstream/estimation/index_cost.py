@@ -9,6 +9,7 @@ from tempfile import TemporaryDirectory
 
 from msgspec.structs import replace
 
+from exactstream.index.build import adapt_scan_options
 from exactstream.index.build_plan import BuildPlan
 from exactstream.index.builder import RankBuilder
 from exactstream.index.copy_decision import is_copy_certain
@@ -63,6 +64,7 @@ def estimate_index(
         sampled_bytes += file.size
     if data_store.is_remote and index_store.is_remote and not options.prefer_in_place:
         options = replace(options, always_copy=True)  # The temporary directory is not remote.
+    options = adapt_scan_options(options, files, None, data_store, index_store)
     start_seconds = time.process_time()
     root = _build_sample(data_store, sorted(sample), options, allow_damaged, storage_options)
     data_bytes = sum(file.size for file in files)

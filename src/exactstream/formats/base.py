@@ -45,15 +45,17 @@ class ReadOptions:
     lists_as_numpy: bool = False
 
     def __post_init__(self) -> None:
-        if self.columns is None:
-            return
-        columns = () if isinstance(self.columns, str) else tuple(self.columns)
-        is_valid = all(isinstance(name, str) for name in columns)
-        if not is_valid or not 0 < len(columns) == len(set(columns)):
-            raise ConfigurationError(
-                f"columns must be a non-empty list of distinct names, got {self.columns!r}"
-            )
-        object.__setattr__(self, "columns", columns)
+        if self.columns is not None:
+            object.__setattr__(self, "columns", check_names("columns", self.columns))
+
+
+def check_names(parameter: str, value: Sequence[str]) -> tuple[str, ...]:
+    names = () if isinstance(value, str) else tuple(value)
+    if not all(isinstance(name, str) for name in names) or not 0 < len(names) == len(set(names)):
+        raise ConfigurationError(
+            f"{parameter} must be a non-empty list of distinct names, got {value!r}"
+        )
+    return names
 
 
 class DamagedFileError(DataError):
@@ -172,6 +174,8 @@ class FileScan:
         hash_lines: Receives all rows of JSON Lines, so that no block is read again to hash it.
         read_other_head: Takes a path and a size. Returns up to that many first bytes of the file,
             or nothing if it is absent.
+        columns: The only ones that Parquet and Arrow need to read. It requires a copy of all rows.
+        has_wide_blocks: Whether those formats copy all rows, in blocks that grow with the columns.
     """
 
     stream: BinaryIO
@@ -189,6 +193,8 @@ class FileScan:
     sidecar_level: int = field(kw_only=True)
     hash_lines: Callable[[list[bytes]], None] = field(kw_only=True)
     read_other_head: Callable[[str, int], bytes] = field(kw_only=True)
+    columns: Sequence[str] | None = None
+    has_wide_blocks: bool = False
 
 
 class BlockDecoder(Protocol):

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 import msgspec
 
 from exactstream.errors import ConfigurationError
-from exactstream.formats.base import ReadOptions
+from exactstream.formats.base import ReadOptions, check_names
 from exactstream.formats.registry import find_format_by_extension
 from exactstream.formats.token_options import TokenFileOptions
 from exactstream.index import distributed
@@ -28,6 +28,7 @@ from exactstream.index.lost_files import (
     list_unconfirmed_files,
 )
 from exactstream.index.previous_build import (
+    PreviousBuild,
     find_previous_build,
     plan_digest_tasks,
 )
@@ -39,7 +40,7 @@ from exactstream.index.sidecars import delete_incomplete_results
 from exactstream.index.takedown import inherit_tombstones, list_absent_ids
 from exactstream.index.task_runner import ReportProgress
 from exactstream.index.tombstone_list import read_tombstones
-from exactstream.storage import Location, StorageOptions, open_store
+from exactstream.storage import Location, StorageOptions, Store, open_store
 from exactstream.validation import (
     check_integer,
     check_number,
@@ -103,6 +104,7 @@ def build_index(
     exclude: str | Sequence[str] | None = None,
     paths: Sequence[str] | None = None,
     columns: Sequence[str] | None = None,
+    key_columns: Sequence[str] | None = None,
     token_files: TokenFileOptions | None = None,
     allow_damaged: bool = False,
     cleaned_paths: str | Sequence[str] | None = None,
@@ -141,6 +143,8 @@ def build_index(
         paths: The files' relative paths, instead of a listing. HTTP requires them.
         columns: The only columns that the shuffled copy holds and that jobs can read. It implies
             `always_copy`. A job reads the bytes of all copied columns, so omit large unused ones.
+        key_columns: The columns whose values identify a row, in this and all later builds. Each row
+            needs unique values there. Its subset value, exclusions and takedowns then follow them.
         token_files: How to read flat token arrays: `.npy` files, `.bin` files without `.idx`, and
             files with an unknown extension that `pattern` or `paths` selects.
         allow_damaged: Whether to keep the complete rows of damaged files instead of raising.
@@ -173,8 +177,9 @@ def build_index(
     Raises:
         ConfigurationError: An argument is invalid, no file is selected, or the selection is
             ambiguous. The message then ends with a command that resolves it.
-        DataError: A file is damaged or unsupported, an edited file may hold rows that a takedown
-            erased, the previous build's file identities are lost, or the corpus has no rows.
+        DataError: A file is damaged or unsupported, a key is missing or repeated, an edited file
+            may hold rows that a takedown erased, the previous build's file identities are lost, or
+            the corpus has no rows.
         CoordinationError: Other ranks did not finish in time, or a concurrent build published
             another index at `index_location`, or a concurrent command deleted this one's objects.
 
@@ -208,11 +213,9 @@ def build_index(
         if rank == 0:
             _log_ignored_files(ignored_files)
         options = choose_scan_options(
-            files, block_bytes, always_copy, prefer_in_place, token_files, columns
+            files, block_bytes, always_copy, prefer_in_place, token_files, columns, key_columns
         )
         files = add_content_versions(data_store, files)
-        # A scan does not depend on `columns`, so a build with a misspelled one keeps its results.
-        scan_options = msgspec.structs.replace(options, columns=None)
         log_state = read_index_log(index_store).read_listed_state()
         if world_size == 1:  # Another rank would not notice that a result is gone.
             delete_incomplete_results(index_store)
@@ -222,6 +225,10 @@ def build_index(
         previous = find_previous_build(
             index_store, previous_index, storage_options, allow_damaged_index
         )
+        own_build = previous if previous and previous.location == index_store.location else None
+        options = adapt_scan_options(options, files, previous, data_store, index_store)
+        # Only a scan with `key_columns` omits the columns that `columns` lacks.
+        scan_options = options if key_columns else msgspec.structs.replace(options, columns=None)
         read_tombstones(index_store)  # Reports their damage before the scan stages erased rows.
         if rank == 0:
             restore_tables(index_store)
@@ -245,7 +252,6 @@ def build_index(
             *filter(None, optional_keys),
         )
         digest_tasks = plan_digest_tasks(previous, data_store.location, files)
-        own_build = previous if previous and previous.location == index_store.location else None
         kept_files = find_kept_files(own_build, data_store.location, files, options, finished_names)
         scanned_files = [file for file in files if file.path not in kept_files]
         previous_key = previous.compute_history_key() if previous else ""
@@ -308,6 +314,7 @@ def choose_scan_options(
     prefer_in_place: bool,
     token_files: TokenFileOptions | None,
     columns: Sequence[str] | None,
+    key_columns: Sequence[str] | None = None,
 ) -> ScanOptions:
     """Check those arguments of `build_index`, and choose the block sizes for `files`."""
     block_bytes = check_optional_count("block_bytes", block_bytes, _BLOCK_BYTES_LIMIT)
@@ -336,7 +343,39 @@ def choose_scan_options(
         prefer_in_place,
         max_copy_block_bytes,
         tuple(columns) if columns else None,
+        None if key_columns is None else tuple(sorted(check_names("key_columns", key_columns))),
     )
+
+
+def adapt_scan_options(
+    options: ScanOptions,
+    files: Sequence[DataFile],
+    previous: PreviousBuild | None,
+    data_store: Store,
+    index_store: Store,
+) -> ScanOptions:
+    """Check `options` against those of `previous`, and set `has_wide_blocks`."""
+    builds = list(filter(None, [previous, previous and previous.other_build]))
+    for build in builds:
+        stored = build.table.options
+        is_keyed = any(file.content_digest for file in build.table.files)
+        # `allow_damaged_index` recovers the files, but no options.
+        if stored.key_columns != options.key_columns and (
+            stored.block_bytes or (build.table.files and is_keyed != bool(options.key_columns))
+        ):
+            expected = stored.key_columns or ("..." if is_keyed else None)
+            raise ConfigurationError(
+                f"key_columns is {options.key_columns}, but the index at {build.location} was "
+                f"built with key_columns={expected}, and rows with different keys cannot be "
+                "compared. Pass the same key_columns (--key-columns), or build into an empty "
+                "location without previous_index"
+            )
+    if any(build.table.options == options for build in builds):
+        return options  # Its groups stay, and can be repaired.
+    is_columnar = any(find_format_by_extension(f.path) in ("parquet", "arrow") for f in files)
+    is_remote = data_store.is_remote and index_store.is_remote
+    is_copied = options.always_copy or (is_remote and not options.prefer_in_place)
+    return msgspec.structs.replace(options, has_wide_blocks=is_columnar and is_copied)
 
 
 def _create_summary(

@@ -85,6 +85,7 @@ def describe_files(
             version_key=file.compute_version_key(plan.data_location),
             sample_digest=scanned.sample_digest,
             sample_key=scanned.sample_key,
+            content_digest=scanned.content_digest,
         )
         for file, scanned in zip(files, summaries, strict=True)
     ]
@@ -99,13 +100,16 @@ def set_copy_checksums(
     """
     build, checksums = plan.previous_build, {}
     if build and build.root.copy and build.table.options == plan.options:
-        checksums = {(f.path, f.size, f.digest): f.checksum for f in build.table.files}
+        checksums = {
+            (f.path, f.size, f.get_content_digest()): f.checksum for f in build.table.files
+        }
 
     def set_checksum(file: IndexedFile, scanned: ScannedFile) -> IndexedFile:
         if scanned.format_name not in JSON_FORMATS:
             return file
-        checksum = xxh3_64_intdigest(b"%d" % scanned.decoded_byte_count, file.digest)
-        return replace(file, checksum=checksums.get((file.path, file.size, file.digest), checksum))
+        digest = file.get_content_digest()
+        checksum = xxh3_64_intdigest(b"%d" % scanned.decoded_byte_count, digest)
+        return replace(file, checksum=checksums.get((file.path, file.size, digest), checksum))
 
     return list(map(set_checksum, files, summaries))
 

@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
 from functools import partial
+from typing import Any
 
 from exactstream.errors import CoordinationError, DataError, StorageError
 from exactstream.index import distributed
@@ -21,6 +22,9 @@ from exactstream.index.file_identity import PreviousFiles, mark_ambiguous_files,
 from exactstream.index.file_table import FileTable, IndexedFile, RowMove
 from exactstream.index.group_builder import GroupBuilder, count_bytes
 from exactstream.index.index_log import read_index_log
+from exactstream.index.key_columns import InvalidKeyError
+from exactstream.index.key_join import JoinTask, PartitionTask
+from exactstream.index.keyed_moves import KeyedMoveSearch
 from exactstream.index.layout import encode_object
 from exactstream.index.lost_files import apply_confirmation, find_successor_ids, list_assumed_moves
 from exactstream.index.matched_rows import copy_match_objects
@@ -58,6 +62,14 @@ from exactstream.storage import Store, open_store
 from exactstream.storage.urls import copy_credentials
 
 logger = logging.getLogger(__name__)
+
+# What rank 0 sends to the others between the scan and the copy.
+_PHASES: list[tuple[str, Any]] = [("keys", list[KeyTask]), ("searches", list[SearchTask])]
+_KEYED_PHASES: list[tuple[str, Any]] = [
+    _PHASES[0],
+    ("partitions", list[PartitionTask]),
+    ("joins", list[JoinTask]),
+]
 
 
 @dataclass
@@ -157,18 +169,19 @@ class RankBuilder:
                 erased_content=erased,
                 retired_names=read_retired_names(store),
             )
-        if plan.group_lengths:
-            self._groups.scan_groups(self.inputs)
-        else:
-            self._run_own_tasks(plan.tasks)
+        with distributed.share_data_errors(plan, store, self.world_size, InvalidKeyError):
+            if plan.group_lengths:
+                self._groups.scan_groups(self.inputs)
+            else:
+                self._run_own_tasks(plan.tasks)
         if self.rank == 0:
             self._wait_for_tasks(plan.tasks)
             self._copy_and_publish(previous_files)
         else:
-            self._run_own_tasks(key_tasks := self._receive_work("keys", list[KeyTask], plan.tasks))
-            searches = self._receive_work("searches", list[SearchTask], key_tasks)
-            self._run_own_tasks(searches)
-            copy_tasks = self._copy_groups(self._receive_work("groups", list[GroupInput], searches))
+            tasks: Sequence[Task] = plan.tasks
+            for phase, task_type in _KEYED_PHASES if plan.options.key_columns else _PHASES:
+                self._run_own_tasks(tasks := self._receive_work(phase, task_type, tasks))
+            copy_tasks = self._copy_groups(self._receive_work("groups", list[GroupInput], tasks))
             self._wait_until(self._is_published, copy_tasks)
 
     def _copy_groups(self, groups: Sequence[GroupInput]) -> list[CopyTask]:
@@ -247,7 +260,9 @@ class RankBuilder:
     ) -> FileTable:
         """Add the history to the results of `collect_files`."""
         build, prefix_digests = self.plan.previous_build, [s.prefix_digests for s in summaries]
-        files, moves = mark_ambiguous_files(files, prefix_digests, previous)
+        moves: list[RowMove] = []
+        if not self.plan.options.key_columns:
+            files, moves = mark_ambiguous_files(files, prefix_digests, previous)
         table = FileTable(
             self.plan.options,
             files,
@@ -282,6 +297,11 @@ class RankBuilder:
                 copy_match_objects(source, store, build.table.match_hashes)
         search = MoveSearch(self.plan, previous, table.files, prefix_digests, store)
         self._compute_missing_keys(search)
+        if self.plan.options.key_columns:
+            join = KeyedMoveSearch(previous, table, store)
+            self._distribute_tasks("partitions", partition_tasks := join.plan_partition_tasks())
+            self._distribute_tasks("joins", join_tasks := join.plan_join_tasks(partition_tasks))
+            return join.record_matches(join_tasks)
         self._distribute_tasks("searches", tasks := search.plan_tasks())
         return search.record_matches(tasks, table)
 

@@ -109,11 +109,13 @@ def is_root_current(store: Store) -> bool:
 
 
 @contextmanager
-def share_data_errors(plan: BuildPlan, store: Store, world_size: int) -> Iterator[None]:
+def share_data_errors(
+    plan: BuildPlan, store: Store, world_size: int, error_type: type[DataError] = DataError
+) -> Iterator[None]:
     """Store a `DataError` for the waiting ranks. It stays valid: equal plans fail equally."""
     try:
         yield
-    except DataError as error:
+    except error_type as error:
         if world_size > 1:
             store.write_object(f"{SCAN_DIRECTORY}/{plan.key}", encode_object(format_message(error)))
         raise

@@ -13,6 +13,7 @@ from exactstream.index.excluded_matches import (
 )
 from exactstream.index.exclusions import MAX_UNCOMPILED_RANGE_COUNT
 from exactstream.index.overlap import BuildFiles, FileMatcher
+from exactstream.index.row_search import create_range
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import IntArray
 from exactstream.order.state import CompiledRowIds, Exclusions
@@ -74,8 +75,16 @@ class ExclusionTransfer:
         other_indices = set(range(len(old_files))).difference(indices)
         mixed_paths = matcher.find_move_targets(other_indices, needs_evidence=False)
         mixed_paths = versions & (mixed_paths | matcher.find_later_file_targets())
-        self.edited_paths |= mixed_paths
         self.paths |= versions - mixed_paths
+        for index in indices if matcher.new.options.key_columns else ():
+            # The keys show that the other rows were appended, so the first ones are excluded alone.
+            new_index = matcher.matches.get(index)
+            if new_index is not None and (file := matcher.new.files[new_index]).path in mixed_paths:
+                start = matcher.new.row_offsets[new_index]
+                rows = create_range(start, start + min(file.row_count, old_files[index].row_count))
+                self.ranges = RowRanges.from_union([self.ranges, rows])
+                mixed_paths.remove(file.path)
+        self.edited_paths |= mixed_paths
 
     def _add_rows(self, exclusions: Exclusions, matcher: FileMatcher) -> None:
         """Add the rows of `paths`, and the excluded rows of all other files."""
@@ -117,6 +126,10 @@ class ExclusionTransfer:
             lambda row_ids: self.ranges.contains_rows(row_ids) | new_rows.contains_rows(row_ids),
         )
         self.edited_paths |= matcher.find_untracked_targets(file_ids)
+        if new.options.key_columns and len(matches) <= MAX_UNCOMPILED_RANGE_COUNT:
+            row_ids = np.array([row_id for _, row_id in matches], np.int64)
+            self.ranges = RowRanges.from_union([self.ranges, RowRanges(row_ids, row_ids + 1)])
+            return
         for path, row_id in matches:
             self.matched_row_ids.setdefault(path, set()).add(row_id)
 

@@ -125,7 +125,7 @@ def identify_files(
             if predecessor.row_count < file.row_count:
                 versions += ((predecessor.row_count, predecessor.digest),)
         else:
-            file_id, versions = compute_file_id(file.path, file.digest), ()
+            file_id, versions = compute_file_id(file.path, file.get_content_digest()), ()
             while file_id in used_ids:  # An equal file had this path before it was renamed.
                 file_id = compute_file_id(file.path, file_id)
             used_ids.add(file_id)

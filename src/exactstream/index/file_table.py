@@ -36,7 +36,8 @@ class IndexedFile(msgspec.Struct, array_like=True, frozen=True, gc=False):
         checksum: Covers the checksums and boundaries of its blocks.
         file_id: Unique in an index, and kept by later builds through renames and appends. With a
             row's index in the file, it identifies the row.
-        digest: Of all rows, as in `index/row_digests.py`. 0 in index versions 1 and 2.
+        digest: Of all rows, or of their `key_columns`, as in `index/row_digests.py`. 0 in index
+            versions 1 and 2.
         head_digests: See `RowHasher`.
         subset_parts: Empty unless an earlier build's subset values differ from the path's.
         version_key: See `DataFile.compute_version_key`.
@@ -47,6 +48,7 @@ class IndexedFile(msgspec.Struct, array_like=True, frozen=True, gc=False):
         may_be_edited: Like `is_edited`, but only by an assumed move, so a confirmation clears it.
         earlier_versions: The row count and the digest before each append, from version 4 on.
         inherited_values: The subset values of rows that match earlier ones. See `index/subsets.py`.
+        content_digest: Only with `key_columns`: what `digest` would be without them.
     """
 
     path: str
@@ -65,6 +67,11 @@ class IndexedFile(msgspec.Struct, array_like=True, frozen=True, gc=False):
     may_be_edited: bool = False
     earlier_versions: tuple[tuple[int, int], ...] = ()
     inherited_values: bytes = b""
+    content_digest: int = 0
+
+    def get_content_digest(self) -> int:
+        """Unlike `digest`, it differs between unrelated files that number their rows alike."""
+        return self.content_digest or self.digest
 
 
 class RowMove(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -135,6 +142,9 @@ class ScanOptions(msgspec.Struct, frozen=True, omit_defaults=True):
     prefer_in_place: bool = False
     max_copy_block_bytes: int = 0  # Long rows enlarge the blocks of a shuffled copy up to this.
     columns: tuple[str, ...] | None = None  # Of a shuffled copy.
+    key_columns: tuple[str, ...] | None = None  # Sorted.
+    # Parquet and Arrow are scanned in blocks that grow with the column count, for a certain copy.
+    has_wide_blocks: bool = False
 
     @property
     def copy_mode(self) -> CopyMode:
@@ -155,6 +165,7 @@ class FileTable(msgspec.Struct):
     confirmation_count: int = 0
     match_hashes: list[int] = []  # Of this build and its ancestors. See `index/matched_rows.py`.
     value_hash: int = 0  # If set, the files' `inherited_values` need `load_inherited_values`.
+    unkeyed_ids: list[int] = []  # With `key_columns`, the absent files whose keys are lost.
     data_location: str = ""  # Only in the copy that a checkpoint location has.
 
 
@@ -208,7 +219,7 @@ def describe_corpus_difference(stored_file_table: bytes, index: _HasFileTable) -
                 f"to {new.row_count} rows in {new.size} bytes"
             )
         elif (
-            old.digest != new.digest
+            old.get_content_digest() != new.get_content_digest()
             if old.digest and new.digest
             else has_same_options and old.checksum != new.checksum
         ):

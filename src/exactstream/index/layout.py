@@ -17,6 +17,7 @@ from exactstream.formats.base import Buffer, FileRecord, IntArray
 
 FORMAT_VERSION = 3  # Fingerprints and group keys hash it.
 LOG_VERSION = 4  # Of log records and roots, so that an earlier release cannot build past the log.
+KEYED_VERSION = 5  # Of the roots of builds with `key_columns`, which release 0.2 would ignore.
 ROOT_NAME = "exactstream-index"
 BACKUP_NAME = "exactstream-backup"
 COPY_DIRECTORY = "copies"
@@ -96,6 +97,7 @@ class Root(msgspec.Struct):
     token_row_count: int = 0  # The rows in Megatron files and flat token arrays.
     copy: CopyLayout | None = None  # If set, the pages describe the copy instead of the data files.
     generation: int = 0  # Counts the location's publications, from version 4 on.
+    has_key_columns: bool = False
 
 
 class IndexPage(msgspec.Struct, array_like=True, gc=False):
@@ -174,10 +176,10 @@ def decode_object(data: Buffer, value_type: type[Value], path: str, seed: int = 
     if len(data) < _HEADER.size or data[: len(_MAGIC)] != _MAGIC:
         raise create_damage_error(path, "it has no valid header")
     _, version, body_size, checksum = _HEADER.unpack_from(data)
-    if not 1 <= version <= LOG_VERSION:
+    if not 1 <= version <= KEYED_VERSION:
         raise DataError(
             f"the index object {path} has format version {version}, expected at most "
-            f"{LOG_VERSION}; upgrade exactstream or build the index again"
+            f"{KEYED_VERSION}; upgrade exactstream or build the index again"
         )
     body = memoryview(data)[_HEADER.size : _HEADER.size + body_size]
     if len(body) != body_size or _compute_checksum(body, version, seed) != checksum:

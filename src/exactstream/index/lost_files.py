@@ -1,8 +1,8 @@
 """Assumes that any new row comes from a lost file, until the operator confirms otherwise.
 
 An absent file is *lost* unless its deletion was confirmed, or a file that is not lost has all its
-rows. No search can rule out that its rows were rewritten into other files. See
-journal/lost-files.md.
+rows. Without `key_columns`, no search can rule out that its rows were rewritten into other files.
+See journal/lost-files.md.
 """
 
 from collections.abc import Sequence
@@ -31,7 +31,9 @@ def find_successor_ids(
 
 
 def _find_lost_ids(table: FileTable) -> set[int]:
-    lost_ids = {file.file_id for file in table.absent_files}.difference(table.deleted_ids)
+    absent_ids = [file.file_id for file in table.absent_files]
+    lost_ids = set(table.unkeyed_ids if table.options.key_columns else absent_ids)
+    lost_ids.difference_update(table.deleted_ids)
     while kept_ids := {i for i in lost_ids if table.successor_ids.get(i, i) not in lost_ids}:
         lost_ids -= kept_ids
     return lost_ids
@@ -83,9 +85,8 @@ def describe_confirmation(table: FileTable) -> str:
     if not (files := list_unconfirmed_files(table)):
         return ""
     # An earlier release has indexed these, so they may have no row keys.
-    change = (
-        "moved or rewritten" if any(f.sample_key or not f.digest for f in files) else "rewritten"
-    )
+    lacks_keys = table.unkeyed_ids or any(file.sample_key or not file.digest for file in files)
+    change = "moved or rewritten" if lacks_keys else "rewritten"
     paths = [file.path for file in files]
     return (
         f"{len(paths)} file(s) of earlier builds are gone, such as {paths[:5]}, so all files with "

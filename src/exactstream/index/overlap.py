@@ -49,6 +49,7 @@ class BuildFiles:
         self.absent_files = {file.file_id: file for file in table.absent_files}
         self.moves, self.confirmation_count = table.moves, table.confirmation_count
         self.match_hashes, self._table = table.match_hashes, table
+        self.unkeyed_ids = set(table.unkeyed_ids)
         self.has_digests = any(file.digest for file in self.files)
 
     def get_url(self, file: IndexedFile) -> str | None:
@@ -80,7 +81,7 @@ class BuildFiles:
 
     def has_uniform_head(self, file: IndexedFile) -> bool:
         """Return whether the index shows that the file's first 16 rows are all equal."""
-        if self.index is None:
+        if self.index is None or self.options.key_columns:
             return False
         store, head = self.index.index_store, RowRanges(np.array([0]), np.array([16]))
         with suppress(FileNotFoundError, DataError):
@@ -119,9 +120,9 @@ def _get_stem(file: IndexedFile) -> str:
 # Each identifies a file, or is None. Among equal files, the path decides.
 _MATCH_KEYS: list[Callable[[BuildFiles, IndexedFile], Hashable]] = [
     lambda _, file: file.file_id,
-    lambda build, file: (file.digest, build.get_url(file)) if file.digest else None,
-    lambda _, file: (file.digest, basename(file.path)) if file.digest else None,
-    lambda _, file: file.digest or None,
+    lambda build, file: (file.get_content_digest(), build.get_url(file)) if file.digest else None,
+    lambda _, file: (file.get_content_digest(), basename(file.path)) if file.digest else None,
+    lambda _, file: file.get_content_digest() or None,
     lambda _, file: (file.size, file.row_count, file.checksum),
 ]
 
@@ -184,11 +185,28 @@ class FileMatcher:
             self._failed_scan_count += index not in likely
         return None
 
+    def is_joined(self, old_file: IndexedFile) -> bool:
+        """Return whether `move_steps` and the matched rows show exactly where its rows are."""
+        old, new = self.old, self.new
+        if not (new.options.key_columns and old.options.key_columns == new.options.key_columns):
+            return False
+        return self._is_new_an_ancestor or (
+            old_file.file_id in new.absent_files and old_file.file_id not in new.unkeyed_ids
+        )
+
+    @cached_property
+    def _is_new_an_ancestor(self) -> bool:
+        files = [*self.old.files, *self.old.absent_files.values()]
+        counts = {f.file_id: f.row_count for f in files if f.file_id not in self.old.unkeyed_ids}
+        return all(file.row_count <= counts.get(file.file_id, 0) for file in self.new.files)
+
     def list_versions(self, old_index: int) -> list[IndexedFile]:
         """Return the match of file `old_index`, or else its conversions and its replacements."""
         old_file, new = self.old.files[old_index], self.new
         if (new_index := self.find_match(old_index)) is not None:
             return [new.files[new_index]]
+        if self.is_joined(old_file):
+            return []
         files = self._select_unmatched(new.find_files(self.old.get_url(old_file)))
         files += self._select_unmatched(new.find_files(old_file.sample_digest))
         path = remove_extension(old_file.path)
@@ -214,7 +232,7 @@ class FileMatcher:
 
         They may be versions of it. A run of equal rows, such as bad lines, is no sign of that.
         """
-        if self.find_match(old_index) is not None:
+        if self.find_match(old_index) is not None or self.is_joined(self.old.files[old_index]):
             return []
         new, digests = self.new, self.old.files[old_index].head_digests
         indices = [i for key in digests[2:3] for i in new.find_files(key)]
@@ -353,4 +371,8 @@ def find_shared_file(
             return files[0].path
         if file and file.size == old.files[index].size:  # Most corpora have some equal names.
             return file.path
-    return min(matcher.find_move_targets(range(len(old.files)), needs_evidence=True), default=None)
+    # With `key_columns`, any number of rows can move and keep their subset values.
+    shares_values = max(old_subset[0], new_subset[0]) < min(old_subset[1], new_subset[1])
+    needs_evidence = not (shares_values and new.options.key_columns)
+    paths = matcher.find_move_targets(range(len(old.files)), needs_evidence=needs_evidence)
+    return min(paths, default=None)

@@ -1,7 +1,8 @@
 """Hashes the rows of a file. Changing a result here requires a new index version.
 
 The *digest* of a file's first n rows is the XXH3-64 of row n, seeded with the digest of the rows
-before it. It depends on neither the file's path and compression, nor its blocks and copies.
+before it. It depends on neither the file's path and compression, nor its blocks and copies. With
+`key_columns`, it covers only those, so a file whose other values are rewritten stays the same file.
 """
 
 import re
@@ -14,12 +15,13 @@ import msgspec
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
-from exactstream.formats.base import Block, BlockDecoder, FileRecord, Payload, ReadOptions
+from exactstream.formats.base import Block, BlockDecoder, FileRecord, IntArray, Payload, ReadOptions
 from exactstream.formats.json_rows import WHITESPACE, JsonLinesDecoder, decode_lines, encode_lines
 from exactstream.formats.registry import Decoders, load_format, remove_extension
 from exactstream.formats.row_table import DecodedRows
 from exactstream.formats.sized_rows import SampleDecoder
 from exactstream.formats.token_blocks import TokenLayout
+from exactstream.index.key_columns import KeyHasher
 from exactstream.index.row_keys import CONTENT_KEY, KeyWriter
 from exactstream.index.spool import SpoolWriter
 from exactstream.index.value_digests import BAD_ROW, ROW_ERRORS, compute_value_digests
@@ -30,6 +32,9 @@ _SIGNIFICANT_BITS = 8
 # A batch amortizes the NumPy calls, while its decoded rows stay in the CPU cache.
 _BATCH_BYTES = 1 << 20
 _BATCH_ROW_COUNT = 4096
+
+DecodeRows = Callable[[Sequence[int]], list[Any]]
+"""Takes ascending indices, and returns those rows or `BAD_ROW`."""
 
 _encode_row = msgspec.msgpack.Encoder(enc_hook=np.ndarray.tobytes).encode
 
@@ -47,6 +52,7 @@ class RowHasher:
 
     Attributes:
         digest: Of all rows so far.
+        content_digest: The same, but of whole rows also with key columns, like `head_digests`.
         head_digests: The low 32 bits of the digests of the first 1, 16, 256 and so on rows.
         prefix_digests: The keys of `previous_row_counts` that matched, shortest prefix first.
     """
@@ -69,12 +75,18 @@ class RowHasher:
         self._previous_row_counts, self._key_store = previous_row_counts, key_store
         self._erased = erased or ErasedContent()
         self._has_erased_value = False
+        self._key_hasher: KeyHasher | None = None
         self.reset_digests()
 
+    def set_key_columns(self, key_columns: Sequence[str] | None) -> None:
+        """Call this before the first row."""
+        self._key_hasher = KeyHasher(key_columns) if key_columns else None
+
     def reset_digests(self) -> None:
+        self.set_key_columns(self._key_hasher.key_columns if self._key_hasher else None)
         self.row_count = 0
         self._next_head_row_count = 1
-        self.digest = 0
+        self.digest = self.content_digest = 0
         self.head_digests: tuple[int, ...] = ()
         self.prefix_digests: list[int] = []
         self._key_writer = KeyWriter(self._key_store) if self._key_store else None
@@ -112,6 +124,7 @@ class RowHasher:
         row_digests = np.array([self.row_count, *self._sample], "<i8")
         return {
             "digest": self.digest,
+            "content_digest": self.content_digest if self._key_hasher else 0,
             "head_digests": self.head_digests,
             "sample_digest": xxh3_64_intdigest(row_digests.data),
         }
@@ -124,9 +137,9 @@ class RowHasher:
             return
         if self._spool:
             encoder = self._copy_decoders[block.file.format_name]
-            parts = dict(zip(block.extents, payload, strict=True))
-            selected_parts = [parts[extent] for extent in encoder.select_extents(block)]
-            self._spool.add_rows(encoder.encode_rows(block, selected_parts))
+            self._spool.add_rows(
+                encoder.encode_rows(block, _select_payload(encoder, block, payload))
+            )
         if isinstance(decoder, SampleDecoder):
             codec = decoder.get_codec(_describe_hashed_samples(block.file))
             rows = decoder.split_block(block, payload)
@@ -134,81 +147,113 @@ class RowHasher:
                 dtype = codec.dtype
                 if not dtype.isnative:
                     rows = [np.frombuffer(row, dtype).byteswap().tobytes() for row in rows]
-                self._add_rows(rows, partial(np.frombuffer, dtype=dtype.type))
+                self._add_samples(rows, partial(np.frombuffer, dtype=dtype.type))
             else:
-                self._add_rows(rows, codec.decode_row)
+                self._add_samples(rows, codec.decode_row)
         else:
-            values = next(decoder.open_blocks([(block, payload)])).rows.decode_rows()[0]
-            self._add_contents(contents := list(map(_encode_row, values)))
-            if self._key_writer:
-                start = len(self._rows)
-                self._unknown_indices += (i for i, v in enumerate(values, start) if v is None)
-            self._add_values(contents, lambda indices: [values[index] for index in indices])
+            self._add_columnar_block(block, payload)
+
+    def _add_columnar_block(self, block: Block, payload: Payload) -> None:
+        def decode_block(decoder: BlockDecoder) -> list[Any]:
+            selected = _select_payload(decoder, block, payload)
+            return next(decoder.open_blocks([(block, selected)])).rows.decode_rows()[0]
+
+        rows = key_rows = decode_block(_create_decoder(block.file.format_name))
+        unknown_indices = [index for index, row in enumerate(rows) if row is None]
+        if self._key_hasher and unknown_indices:  # A job may omit the invalid column.
+            decoder = _create_decoder(block.file.format_name, tuple(self._key_hasher.key_columns))
+            key_rows = [row or BAD_ROW for row in decode_block(decoder)]
+        elif self._key_writer:
+            self._unknown_indices += (len(self._rows) + index for index in unknown_indices)
+        self._add_rows(list(map(_encode_row, rows)), partial(_select_rows, rows), key_rows)
 
     def add_lines(self, lines: Sequence[bytes]) -> None:
         """Hash the next rows of JSON Lines."""
         contents = list(map(bytes.rstrip, lines, repeat(WHITESPACE)))
-        self._add_contents(contents)
-        decoded = decode_lines(contents) if self._spool else None
-        if self._spool and decoded:
-            self._spool.add_rows(encode_lines(lines, decoded, self._columns))
+        if self._spool:
+            self._spool.add_rows(
+                encode_lines(lines, decoded := decode_lines(contents), self._columns)
+            )
+            self._add_rows(contents, partial(_select_rows, _mark_bad_rows(decoded)))
+        else:
+            self._add_rows(
+                contents, lambda i: _mark_bad_rows(decode_lines(_select_rows(contents, i)))
+            )
 
-        def decode_rows(indices: Sequence[int]) -> list[Any]:
-            if decoded and len(indices) == len(contents):
-                return _mark_bad_rows(decoded)
-            return _mark_bad_rows(decode_lines([contents[index] for index in indices]))
+    def _add_samples(self, contents: list[bytes], decode_row: Callable[[bytes], Any]) -> None:
+        self._add_rows(contents, lambda ids: [_try_decoding(decode_row, contents[i]) for i in ids])
 
-        self._add_values(contents, decode_rows)
-
-    def _add_rows(self, contents: Sequence[bytes], decode_row: Callable[[bytes], Any]) -> None:
-        self._add_contents(contents)
-        self._add_values(
-            contents, lambda ids: [_try_decoding(decode_row, contents[i]) for i in ids]
-        )
-
-    def _add_contents(self, contents: Sequence[bytes]) -> None:
-        digest, digests, row_counts = self.digest, [], self._previous_row_counts
-        for content in contents:
-            digests.append(digest := xxh3_64_intdigest(content, digest))
-        if row_counts and not row_counts.keys().isdisjoint(digests):
-            pairs = enumerate(digests, self.row_count + 1)
-            self.prefix_digests += (key for count, key in pairs if row_counts.get(key) == count)
-        while (index := self._next_head_row_count - self.row_count - 1) < len(digests):
+    def _add_rows(
+        self, contents: list[bytes], decode_rows: DecodeRows, key_rows: list[Any] | None = None
+    ) -> None:
+        digests = _chain_digests(contents, self.content_digest)
+        while (index := self._next_head_row_count - self.row_count) < len(digests):
             self.head_digests += (digests[index] & 0xFFFFFFFF,)
             self._next_head_row_count *= 16
-        self.digest, self.row_count = digest, self.row_count + len(digests)
+        self.content_digest, row_counts = digests[-1], self._previous_row_counts
+        if self._key_hasher:
+            key_rows = key_rows or decode_rows(range(len(contents)))
+            digests = _chain_digests(self._key_hasher.add_rows(contents, key_rows), self.digest)
+        if row_counts and not row_counts.keys().isdisjoint(digests):
+            pairs = enumerate(digests[1:], self.row_count + 1)
+            self.prefix_digests += (key for count, key in pairs if row_counts.get(key) == count)
+        self.digest, self.row_count = digests[-1], self.row_count + len(contents)
+        self._add_values(contents, decode_rows)
 
-    def _add_values(
-        self, contents: Sequence[bytes], decode_rows: Callable[[Sequence[int]], list[Any]]
-    ) -> None:
-        """Add the last rows to the batch, or without `key_store` only those of the sample."""
+    def _add_values(self, contents: list[bytes], decode_rows: DecodeRows) -> None:
+        """Add the last rows to the batch, or only those of the sample if no key needs values."""
         start, sampled_indices = self.row_count - len(contents), []
         while (index := self._next_sampled_index) < self.row_count:
             sampled_indices.append(index - start)
             self._next_sampled_index += 1 << max(0, index.bit_length() - _SIGNIFICANT_BITS)
         indices: Sequence[int] = range(len(contents))
-        if not self._key_writer:
+        if self._key_hasher or not self._key_writer:
             indices, sampled_indices = sampled_indices, list(range(len(sampled_indices)))
             contents = [contents[index] for index in indices]
         self._sampled_indices += (len(self._rows) + index for index in sampled_indices)
         self._contents += contents
         self._rows += decode_rows(indices)
         self._batch_byte_count += sum(map(len, contents))
-        if self._batch_byte_count >= _BATCH_BYTES or len(self._rows) >= _BATCH_ROW_COUNT:
+        row_count = self._key_hasher.pending_row_count if self._key_hasher else len(self._rows)
+        if self._batch_byte_count >= _BATCH_BYTES or row_count >= _BATCH_ROW_COUNT:
             self._hash_batch()
 
     def _hash_batch(self) -> None:
-        if not self._rows:
-            return
-        digests = compute_value_digests(self._contents, self._rows)
-        self._sample += digests[self._sampled_indices, CONTENT_KEY].tolist()
+        if self._rows:
+            digests = compute_value_digests(self._contents, self._rows)
+            self._sample += digests[self._sampled_indices, CONTENT_KEY].tolist()
+            if not self._key_hasher:
+                self._store_keys(digests)
+        if self._key_hasher:
+            self._store_keys(self._key_hasher.pop_keys())
+        self._clear_batch()
+
+    def _store_keys(self, digests: IntArray) -> None:
         if self._key_writer:
             if erased_keys := self._erased.value_keys:
                 keys = digests[:, CONTENT_KEY:].ravel().tolist()
                 self._has_erased_value |= not erased_keys.isdisjoint(keys)
             digests[self._unknown_indices] = 0  # These could not be read, so they match no row.
             self._key_writer.add_rows(digests)
-        self._clear_batch()
+
+
+def _chain_digests(contents: Sequence[bytes], digest: int) -> list[int]:
+    """Return `digest`, and the digest after each of `contents`."""
+    digests = [digest]
+    # `map` reads each seed from the list just after `extend` has appended it.
+    digests.extend(map(xxh3_64_intdigest, contents, digests))
+    return digests
+
+
+def _select_rows(rows: list[Any], indices: Sequence[int]) -> list[Any]:
+    return rows if len(indices) == len(rows) else [rows[index] for index in indices]
+
+
+def _select_payload(decoder: BlockDecoder, block: Block, payload: Payload) -> Payload:
+    """Reduce a payload of all extents to the one that `decoder` expects."""
+    if (extents := decoder.select_extents(block)) is block.extents:
+        return payload
+    return list(map(dict(zip(block.extents, payload, strict=True)).__getitem__, extents))
 
 
 def _try_decoding(decode_row: Callable[[bytes], Any], content: bytes) -> Any:
@@ -239,5 +284,5 @@ def _describe_hashed_samples(file: FileRecord) -> FileRecord:
 
 
 @cache
-def _create_decoder(format_name: str) -> BlockDecoder:
-    return load_format(format_name).create_decoder(ReadOptions(lists_as_numpy=True))
+def _create_decoder(format_name: str, columns: tuple[str, ...] | None = None) -> BlockDecoder:
+    return load_format(format_name).create_decoder(ReadOptions(columns, lists_as_numpy=True))

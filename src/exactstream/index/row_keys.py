@@ -37,7 +37,7 @@ class KeyWriter:
         self._pending_row_count = 0
 
     def add_rows(self, digests: IntArray) -> None:
-        """Add a result of `compute_value_digests`."""
+        """Add a result of `compute_value_digests`, or of `KeyHasher.pop_keys`."""
         while len(digests):
             if self._pending_row_count == _CHUNK_ROW_COUNT:
                 data = encode_object(([], self._encode_chunk()))
@@ -60,7 +60,9 @@ class KeyWriter:
             digests[start : (start := start + len(part)), : part.shape[1]] = part
         # A short last chunk needs the rows before it to show which values its file's rows share.
         self._parts = [digests := digests[-_CHUNK_ROW_COUNT:]]
-        values = select_value_keys(digests[:, OWN_KEY:], *digests[:, [ROW_KEY, CONTENT_KEY]].T)
+        values = np.zeros((KEY_COUNT - OWN_KEY, len(digests)), np.int64).T
+        if digests.shape[1] > OWN_KEY:
+            values = select_value_keys(digests[:, OWN_KEY:], *digests[:, [ROW_KEY, CONTENT_KEY]].T)
         keys = np.vstack([digests.T[:OWN_KEY], values.T])[:, -self._pending_row_count :]
         return zstandard.compress(keys.astype("<i8", copy=False).tobytes(), 1)
 

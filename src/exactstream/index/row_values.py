@@ -11,6 +11,7 @@ from itertools import chain, compress, count, islice, repeat
 from numbers import Number
 from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_digest, xxh3_64_intdigest
@@ -26,7 +27,7 @@ _BATCH_NUMBER_COUNT = 1 << 22
 _MAX_SHORT_LIST_LENGTH = 128  # Longer lists are worth NumPy calls of their own.
 _NUMBER_TYPES = frozenset([int, float])
 _SYSTEM_ROLES = ("system", "developer", b"system", b"developer")
-_STRING, _BYTES, _SCALAR, _MAPPING, _LIST, _TUPLE, _ARRAY, _NULL = range(8)
+_STRING, _BYTES, _FLOAT, _SCALAR, _MAPPING, _LIST, _TUPLE, _ARRAY, _NULL = range(9)
 
 
 class Values(NamedTuple):
@@ -66,6 +67,7 @@ class _KindTable(dict[type, int]):
             (_ARRAY, np.ndarray),
             (_LIST, list),
             (_TUPLE, tuple),
+            (_FLOAT, float),
             (_SCALAR, (Number, date, time, timedelta)),
             (_NULL, type(None)),
         ]:
@@ -121,17 +123,30 @@ def iterate_values(values: Values) -> Iterator[EncodedValues]:
             yield part._replace(items=list(items)), None
         elif kind == _BYTES:
             yield part, None
-        elif kind == _SCALAR:
-            # pandas turns integers with nulls to floats.
-            text = "\n".join(map(str, part.items)).encode() + b"\n"
+        elif kind in (_FLOAT, _SCALAR):
             paths = [f"{path}:scalar" for path in part.paths]
-            yield part._replace(items=text.replace(b".0\n", b"\n").splitlines(), paths=paths), None
+            yield part._replace(items=_format_scalars(part.items), paths=paths), None
         elif kind == _LIST:
             yield from _iterate_lists(part)
         elif kind == _ARRAY:
             yield from _iterate_arrays(part)
         else:
             yield from _iterate_children(part, is_mapping=kind == _MAPPING)
+
+
+def _format_scalars(items: Sequence[Any]) -> list[bytes]:
+    """Return `str` of each, but without the ".0" that pandas adds to integers beside nulls."""
+    if (types := set(map(type, items))) == {int} and max(map(abs, items)).bit_length() < 64:
+        return msgspec.json.encode(items)[1:-1].split(b",")
+    if types != {float}:
+        text = "\n".join(map(str, items)).encode() + b"\n"
+        return text.replace(b".0\n", b"\n").splitlines()
+    # msgspec is five times as fast, and differs only in the numbers that have an exponent.
+    values = (msgspec.json.encode(items)[1:-1] + b",").replace(b".0,", b",").split(b",")[:-1]
+    sizes = np.abs(np.array(items))
+    for index in np.flatnonzero(~((sizes >= 1e-4) & (sizes < 1e15) | (sizes == 0))).tolist():
+        values[index] = str(items[index]).removesuffix(".0").encode()
+    return values
 
 
 def _is_system_message(item: dict[Any, Any]) -> bool:
@@ -142,7 +157,7 @@ def _is_system_message(item: dict[Any, Any]) -> bool:
 def _iterate_children(parents: Values, is_mapping: bool) -> Iterator[EncodedValues]:
     offsets, is_system = compute_offsets(measure_items(parents.items)), parents.is_system
     children = chain.from_iterable(map(dict.values, parents.items) if is_mapping else parents.items)
-    names = chain.from_iterable(parents.items)
+    all_names = chain.from_iterable(parents.items)
     if is_mapping and any(is_listed := [path[-1].isdigit() for path in parents.paths]):
         is_system = is_system.copy()
         for name in ("role", "from"):
@@ -157,7 +172,12 @@ def _iterate_children(parents: Values, is_mapping: bool) -> Iterator[EncodedValu
         )
         if is_mapping:
             name_ids = defaultdict[Any, int](count().__next__)
-            suffix_ids = np.fromiter(map(name_ids.__getitem__, names), np.int64, len(items))
+            names = list(islice(all_names, len(items)))
+            # Most mappings repeat the names of the first, which a list comparison finds quickly.
+            period = len(parents.items[owners[0]])
+            period = period if names[period:] == names[:-period] else len(names)
+            suffix_ids = np.fromiter(map(name_ids.__getitem__, names[:period]), np.int64)
+            suffix_ids = np.tile(suffix_ids, -(-len(names) // period))[: len(names)]
             format_suffix = [f"/{name!r}" for name in name_ids].__getitem__
         else:
             suffix_ids = np.arange(start, start + len(items)) - offsets[owners]

@@ -30,6 +30,7 @@ from exactstream.formats.failed_downloads import MAX_ERROR_BODY_BYTES, describe_
 from exactstream.formats.json_scan import detect_format
 from exactstream.formats.registry import find_format_by_name, load_format
 from exactstream.index.file_table import IndexedFile, ScanOptions
+from exactstream.index.key_columns import InvalidKeyError
 from exactstream.index.layout import (
     FORMAT_VERSION,
     decode_object,
@@ -146,6 +147,7 @@ class ScannedFile(msgspec.Struct, array_like=True, gc=False):
     prefix_digests: list[int] = []
     sample_digest: int = 0
     sample_key: int = 0
+    content_digest: int = 0
     is_sidecar_withheld: bool = False  # See `index/erased_content.py`.
     is_spooled: bool = False  # If so, it has no blocks. See `index/spooled_scan.py`.
 
@@ -163,6 +165,7 @@ class ScannedFile(msgspec.Struct, array_like=True, gc=False):
             prefix_digests=[file.digest] * (file.row_count > 0),
             sample_digest=file.sample_digest,
             sample_key=file.sample_key,
+            content_digest=file.content_digest,
         )
 
     def get_blocks(self) -> IntArray:
@@ -320,6 +323,7 @@ def scan_file(
 
     Without `keeps_lines`, JSON Lines are not compressed, so their blocks and checksum are unusable.
     """
+    hasher.set_key_columns(options.key_columns)
     if file.size == 0 and not file.companion:
         return ScannedFile(damage=describe_failed_download(file.path, 0, b""))
     with ExitStack() as resources:
@@ -341,6 +345,9 @@ def scan_file(
             hash_lines=hasher.add_lines,
             read_other_head=reader.read_head,
         )
+        scan.has_wide_blocks = options.has_wide_blocks
+        if options.key_columns and options.columns:
+            scan.columns = (*options.columns, *options.key_columns)
         if companion := file.companion:
             if not file.version:  # The caller accepts any version of the pair.
                 companion = companion._replace(version="")
@@ -358,7 +365,8 @@ def scan_file(
         except ObjectChangedError:
             raise
         except DataError as error:
-            raise DataError(f"cannot index {data_store.location}/{file.path}: {error}") from error
+            error_type = InvalidKeyError if isinstance(error, InvalidKeyError) else DataError
+            raise error_type(f"cannot index {data_store.location}/{file.path}: {error}") from error
         if index_store and (name := sidecar.get_name()):
             result.sidecar_name = select_sidecar_name(name)
             result.is_sidecar_withheld = hasher.may_have_erased_rows(file.path)

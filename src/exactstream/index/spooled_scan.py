@@ -63,7 +63,8 @@ class SpoolTask(NamedTuple):
         return spooled_files
 
     def _check_rows(self, hasher: RowHasher, expected: IndexedFile, context: TaskContext) -> None:
-        if (hasher.row_count, hasher.digest) != (expected.row_count, expected.digest):
+        actual = hasher.row_count, hasher.content_digest
+        if actual != (expected.row_count, expected.get_content_digest()):
             context.index_store.delete_objects([self.name])
             raise DataError(f"{expected.path!r} has changed since its scan; run this build again")
 

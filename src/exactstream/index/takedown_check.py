@@ -22,6 +22,7 @@ from exactstream.index.index_log import read_index_log
 from exactstream.index.lost_files import describe_confirmation
 from exactstream.index.recovery import iterate_intact_files
 from exactstream.index.restored_rows import find_restored_rows
+from exactstream.index.row_keys import list_keyed_digests
 from exactstream.index.scan import ScannedFile
 from exactstream.index.shuffled.repair import delete_unpublished_groups
 from exactstream.index.tombstone_list import Tombstones, read_tombstones
@@ -67,8 +68,11 @@ def check_edited_files(
         # Those of failed builds, and of builds from before a file table kept absent files.
         old_files += iterate_intact_files(store)
     all_origins: dict[str, str] = {}
+    # `find_restored_rows` finds every version of a row whose key values are known.
+    digests = list_keyed_digests(store) if plan.options.key_columns else ()
+    guessed_files = [f for f in old_files if not (f.content_digest and f.digest in digests)]
     for entry in entries:
-        all_origins |= _find_erased_origins(entry, old_files, table, summaries)
+        all_origins |= _find_erased_origins(entry, guessed_files, table, summaries)
     erased_paths = {remove_extension(path): path for path in state.erased_paths}
     for file in filter(previous.count_new_rows, table.files):
         if erased_path := erased_paths.get(remove_extension(file.path)):

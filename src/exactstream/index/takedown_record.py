@@ -44,10 +44,11 @@ class TakedownRecord(msgspec.Struct, frozen=True):
 
     Attributes:
         files: Each file with erased rows, and their encoded indices.
-        digests: Those of all files that the index has had.
+        digests: The content digests of all files that the index has had.
         signatures: The `_list_signatures` of those files.
         keys: The erased rows' keys, as little-endian int64.
         has_all_keys: False if `keys` is a sample, or if the index lacks some.
+        key_columns: `keys` are comparable only with those of an index that has the same ones.
     """
 
     index_location: str
@@ -57,6 +58,7 @@ class TakedownRecord(msgspec.Struct, frozen=True):
     signatures: list[int]
     keys: bytes
     has_all_keys: bool
+    key_columns: tuple[str, ...] | None = None
 
     def get_tombstones(self) -> Tombstones:
         return {file.file_id: RowRanges.decode(rows) for file, rows in self.files}
@@ -86,10 +88,11 @@ def encode_record(index: Index, tombstones: Tombstones) -> bytes:
         index.location,
         index.data_location,
         [(file, rows.encode()) for file, rows in parts],
-        [file.digest for file in files if file.digest],
+        [file.get_content_digest() for file in files if file.digest],
         [signature for file in files for signature in _list_signatures(file)],
         keys[keys[:, CONTENT_KEY] != EMPTY_CONTENT_KEY].astype("<i8").tobytes(),
         len(keys) == sum(rows.row_count for _, rows in parts),
+        table.options.key_columns,
     )
     return encode_object(record)
 
@@ -130,7 +133,8 @@ def _list_signatures(file: IndexedFile) -> list[int]:
 
 def _list_identities(file: IndexedFile) -> list[Hashable]:
     """Files with one of these in common have the same rows at the same indices."""
-    return [file.file_id, file.digest or file.file_id, (file.size, file.row_count, file.checksum)]
+    digest = file.get_content_digest()
+    return [file.file_id, digest or file.file_id, (file.size, file.row_count, file.checksum)]
 
 
 def _match_files(record: TakedownRecord, files: Sequence[IndexedFile]) -> Iterable[FileRows]:
@@ -155,10 +159,15 @@ def _match_rows(
     new_parts = [
         FileRows(file, create_range(0, file.row_count))
         for file in files
-        if file.row_count and file.digest and file.digest not in known_digests
+        if file.row_count and file.digest and file.get_content_digest() not in known_digests
     ]
     if not (new_parts and record.keys):
         return []
+    if (
+        read_file_table(index.index_store, index.fingerprint).options.key_columns
+        != record.key_columns
+    ):
+        return new_parts
     logger.warning(
         "searching %d files of %s for the rows that takedowns have erased from %s",
         len(new_parts),

@@ -243,6 +243,8 @@ class VersionSearch:
         """A named row without a match may have become any related row without one."""
         if not _select_related(named, added := self._select_keyed(added), self._moves):
             return
+        if all(part.file.content_digest for part in named + added):  # A version keeps its key.
+            return
         unmatched = self._select_unmatched(self._select_keyed(named), added)
         related = _select_related(unmatched, added, self._moves, lambda move: not move.is_tracked)
         gone = self._select_keyed(select_rows_after(own.files, other.map_row_counts()))

@@ -16,6 +16,7 @@ from exactstream.formats.columnar.builder import (
     BlockBuilder,
     ColumnRecord,
     create_block,
+    select_columns,
 )
 from exactstream.formats.columnar.layout import BufferColumn, ColumnKind
 from exactstream.formats.columnar.source import SourceFile
@@ -51,6 +52,10 @@ def scan_arrow(scan: FileScan) -> Iterator[BlockRecord]:
         schema, batches = open_batches(source)
         if not schema.names and not any(map(len, batches)):
             return
+        if scan.columns:
+            indices = select_columns(scan, schema)
+            schema = pa.schema(map(schema.field, indices))
+            batches = (batch.select(indices) for batch in batches)
         builder = BlockBuilder(scan, schema, [])
     pending: list[pa.RecordBatch] = []  # Batches that are too small to be blocks.
     pending_size = 0
@@ -58,7 +63,8 @@ def scan_arrow(scan: FileScan) -> Iterator[BlockRecord]:
         with source.report_damage(_FORMAT_NAME):
             for batch in filter(len, map(builder.normalize_batch, batches)):
                 size = batch.nbytes
-                is_copied = scan.copy_mode == "always" or size < builder.min_block_bytes
+                is_copied = scan.copy_mode == "always" or scan.has_wide_blocks
+                is_copied = is_copied or size < builder.min_block_bytes
                 if is_copied:
                     pending.append(batch)
                     pending_size += size + len(batch)

@@ -18,6 +18,7 @@ from exactstream.formats.columnar.layout import (
     ShardSchema,
     StoredColumn,
 )
+from exactstream.formats.sized_rows import check_columns
 
 SEQUENCE_KINDS = (ColumnKind.STRING, ColumnKind.BINARY, ColumnKind.NUMBER_LIST)
 MAX_IN_PLACE_ROW_COUNT = 1 << 20
@@ -25,6 +26,8 @@ MAX_IN_PLACE_ROW_COUNT = 1 << 20
 
 _BUFFER_ALIGNMENT = 16
 _MIN_COMPRESSED_BYTES = 512
+# Each column of a block costs about 50 µs, whatever its size.
+_COLUMN_BLOCK_BYTES, _MAX_WIDE_BLOCK_BYTES = 16 << 10, 4 << 20
 
 
 class ColumnRecord(NamedTuple):
@@ -44,6 +47,12 @@ def create_block(row_count: int, columns: Sequence[ColumnRecord]) -> BlockRecord
     )
 
 
+def select_columns(scan: FileScan, schema: pa.Schema) -> list[int]:
+    """Return the indices of the columns that `scan` reads."""
+    check_columns(scan.columns, schema.names, scan.path)
+    return [i for i, name in enumerate(schema.names) if not scan.columns or name in scan.columns]
+
+
 class BlockBuilder:
     """The state that all blocks of one file share. Creating it sets `scan.file_context`.
 
@@ -58,6 +67,9 @@ class BlockBuilder:
     ) -> None:
         self._sidecar = scan.sidecar
         self.block_bytes = scan.block_bytes
+        if scan.has_wide_blocks:
+            byte_count = min(_COLUMN_BLOCK_BYTES * len(schema), _MAX_WIDE_BLOCK_BYTES)
+            self.block_bytes = max(scan.block_bytes, byte_count)
         self.small_block_bytes = 4 * scan.block_bytes
         self.max_block_bytes = (128 if scan.copy_mode == "minimal" else 4) * scan.block_bytes
         self.min_block_bytes = scan.block_bytes // 16

@@ -13,6 +13,7 @@ from exactstream.formats.columnar.builder import (
     BlockBuilder,
     ColumnRecord,
     create_block,
+    select_columns,
 )
 from exactstream.formats.columnar.layout import PageChunk, PageColumn
 from exactstream.formats.columnar.parquet_chunks import (
@@ -62,7 +63,7 @@ class _ParquetScanner:
         self._source = source
         self._is_copied = scan.copy_mode == "always" or metadata.has_writer_bug(source, footer)
         self._has_divided_lz4 = hadoop_lz4.has_divided_blocks(source, footer)
-        self._is_copied |= self._has_divided_lz4
+        self._is_copied |= self._has_divided_lz4 or scan.has_wide_blocks
         self._row_groups = footer.row_groups
         self._columns = metadata.split_schema(footer)
         leaf_counts = [sum(not node.child_count for node in nodes) for nodes in self._columns]
@@ -70,12 +71,17 @@ class _ParquetScanner:
         if any(len(group.chunks) != sum(leaf_counts) for group in footer.row_groups):
             raise ValueError(f"a row group does not have the schema's {sum(leaf_counts)} columns")
         self._file = open_parquet_file(source, buffer_size=1 << 20)
+        if len(schema := self._file.schema_arrow) != len(self._columns):
+            raise ValueError("its schema has elements outside the root")
+        if scan.columns:
+            indices = select_columns(scan, schema)
+            schema = pa.schema(map(schema.field, indices))
+            self._columns = [self._columns[index] for index in indices]
+            self._leaf_ranges = [self._leaf_ranges[index] for index in indices]
         self._elements = [
             [footer_bytes[slice(*node.span)] for node in nodes] for nodes in self._columns
         ]
-        self._builder = BlockBuilder(scan, self._file.schema_arrow, self._elements)
-        if len(self._builder.columns) != len(self._columns):
-            raise ValueError("its schema has elements outside the root")
+        self._builder = BlockBuilder(scan, schema, self._elements)
         self._chunk_reader = ChunkReader(self._elements, self._builder.schema)
 
     def iterate_blocks(self) -> Iterator[BlockRecord]:
