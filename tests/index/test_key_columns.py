@@ -202,6 +202,15 @@ def test_erased_key_is_refused_exactly_wherever_it_returns():
     assert "7" not in find_markers("index")
 
 
+def test_erased_bad_line_may_return_repaired_so_its_successors_need_cleaned_paths():
+    replace_files({"a.jsonl": [1, 2, None, 4]})
+    run_build()
+    remove_copies("index", row_ids=[2])
+    replace_files({"b.jsonl": [4, 3, 2, 1]})
+    with pytest.raises(DataError, match=r"--cleaned-path=b\.jsonl"):
+        run_build()
+
+
 @pytest.mark.parametrize("build_number", [0, 1])
 def test_takedown_erases_the_versions_in_all_builds(build_number):
     replace_files({"a.jsonl": range(1, 100)})
@@ -244,13 +253,11 @@ def test_job_follows_a_takedown_to_an_index_without_its_history(key_columns):
     run_build(key_columns=key_columns)
     remove_copies("index", row_ids=[6])
     read_keys({"a": Source("index", excluded_row_ids=[6])}, "run", 1)
-    write_keys("b.jsonl", range(299, 0, -1))
+    write_keys("b.jsonl", range(299, 0, -1), version=bool(key_columns))
     run_build("new", exclude="a.jsonl")
     sources = {"a": Source("index", weight=0), "b": Source("new", allow_repeated_rows=True)}
-    try:
-        assert 7 not in read_keys(sources, "run")
-    except (ConfigurationError, DataError) as error:
-        assert re.search("erased|excludes", str(error))
+    with pytest.raises(DataError, match="erased"):
+        read_keys(sources, "run")
 
 
 def test_too_many_moved_rows_make_their_files_edited(monkeypatch):

@@ -75,15 +75,19 @@ class RowHasher:
         self._previous_row_counts, self._key_store = previous_row_counts, key_store
         self._erased = erased or ErasedContent()
         self._has_erased_value = False
-        self._key_hasher: KeyHasher | None = None
+        self.set_key_columns(None, None)
         self.reset_digests()
 
-    def set_key_columns(self, key_columns: Sequence[str] | None) -> None:
-        """Call this before the first row."""
+    def set_key_columns(
+        self, key_columns: Sequence[str] | None, sampled_columns: Sequence[str] | None
+    ) -> None:
+        """Call this before the first row. `sampled_columns` limit `sample_digest`."""
+        self._sampled_columns = sampled_columns
         self._key_hasher = KeyHasher(key_columns) if key_columns else None
 
     def reset_digests(self) -> None:
-        self.set_key_columns(self._key_hasher.key_columns if self._key_hasher else None)
+        if self._key_hasher:
+            self._key_hasher = KeyHasher(self._key_hasher.key_columns)
         self.row_count = 0
         self._next_head_row_count = 1
         self.digest = self.content_digest = 0
@@ -212,7 +216,10 @@ class RowHasher:
             contents = [contents[index] for index in indices]
         self._sampled_indices += (len(self._rows) + index for index in sampled_indices)
         self._contents += contents
-        self._rows += decode_rows(indices)
+        rows = decode_rows(indices)
+        if names := self._sampled_columns:
+            rows = [{n: row.get(n) for n in names} if type(row) is dict else row for row in rows]
+        self._rows += rows
         self._batch_byte_count += sum(map(len, contents))
         row_count = self._key_hasher.pending_row_count if self._key_hasher else len(self._rows)
         if self._batch_byte_count >= _BATCH_BYTES or row_count >= _BATCH_ROW_COUNT:

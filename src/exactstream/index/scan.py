@@ -323,7 +323,10 @@ def scan_file(
 
     Without `keeps_lines`, JSON Lines are not compressed, so their blocks and checksum are unusable.
     """
-    hasher.set_key_columns(options.key_columns)
+    keys, columns = options.key_columns, options.columns
+    hasher.set_key_columns(
+        keys, read_columns := sorted({*columns, *keys}) if keys and columns else None
+    )
     if file.size == 0 and not file.companion:
         return ScannedFile(damage=describe_failed_download(file.path, 0, b""))
     with ExitStack() as resources:
@@ -344,10 +347,9 @@ def scan_file(
             sidecar_level=_choose_sidecar_level(options) * keeps_lines,
             hash_lines=hasher.add_lines,
             read_other_head=reader.read_head,
+            columns=read_columns,
+            has_wide_blocks=options.has_wide_blocks,
         )
-        scan.has_wide_blocks = options.has_wide_blocks
-        if options.key_columns and options.columns:
-            scan.columns = (*options.columns, *options.key_columns)
         if companion := file.companion:
             if not file.version:  # The caller accepts any version of the pair.
                 companion = companion._replace(version="")

@@ -22,7 +22,8 @@ from exactstream.index.index_log import read_index_log
 from exactstream.index.lost_files import describe_confirmation
 from exactstream.index.recovery import iterate_intact_files
 from exactstream.index.restored_rows import find_restored_rows
-from exactstream.index.row_keys import list_keyed_digests
+from exactstream.index.row_keys import SCHEMA_KEY, list_keyed_digests
+from exactstream.index.row_search import iterate_keys, select_file_rows
 from exactstream.index.scan import ScannedFile
 from exactstream.index.shuffled.repair import delete_unpublished_groups
 from exactstream.index.tombstone_list import Tombstones, read_tombstones
@@ -68,10 +69,10 @@ def check_edited_files(
         # Those of failed builds, and of builds from before a file table kept absent files.
         old_files += iterate_intact_files(store)
     all_origins: dict[str, str] = {}
-    # `find_restored_rows` finds every version of a row whose key values are known.
-    digests = list_keyed_digests(store) if plan.options.key_columns else ()
-    guessed_files = [f for f in old_files if not (f.content_digest and f.digest in digests)]
     for entry in entries:
+        guessed_files = old_files
+        if plan.options.key_columns:
+            guessed_files = _list_files_without_keys(old_files, entry.tombstones, store)
         all_origins |= _find_erased_origins(entry, guessed_files, table, summaries)
     erased_paths = {remove_extension(path): path for path in state.erased_paths}
     for file in filter(previous.count_new_rows, table.files):
@@ -128,6 +129,22 @@ def check_sidecars(
         )
 
 
+def _list_files_without_keys(
+    files: Sequence[IndexedFile], tombstones: Tombstones, store: Store
+) -> list[IndexedFile]:
+    """Return the files with an erased row whose versions `key_columns` cannot find.
+
+    A single undecodable row can be repaired. A whole file is recognized by its other rows.
+    """
+    digests, results = list_keyed_digests(store), []
+    for part in select_file_rows(files, tombstones):
+        chunks = iterate_keys(store, [part] * (part.rows.row_count < part.file.row_count))
+        has_keys = part.file.content_digest and part.file.digest in digests
+        if not (has_keys and all(chunk.keys[:, SCHEMA_KEY].all() for chunk in chunks)):
+            results.append(part.file)
+    return results
+
+
 def _list_match_keys(file: IndexedFile) -> list[str | int]:
     """These find a file's versions where no search ran: beside it, or after a failed build."""
     return [remove_extension(file.path), file.digest, file.sample_digest, *file.head_digests[1:2]]
@@ -153,7 +170,8 @@ def _find_erased_origins(
         origins.update((file.path, old.path) for file in matches if file.file_id != old.file_id)
         erased_paths[old.file_id] = old.path
     moves = subtract_moves(table.moves, unchecked.checked_moves)
-    target_ids = follow_moves(erased_paths, moves, lambda move: not move.is_tracked)
+    is_keyed = bool(table.options.key_columns)
+    target_ids = follow_moves(erased_paths, moves, lambda move: is_keyed or not move.is_tracked)
     paths = {file.file_id: file.path for file in table.files if file.file_id in target_ids}
     for move in moves:
         if origin := next((erased_paths[i] for i in move.origin_ids if i in erased_paths), None):

@@ -23,7 +23,7 @@ from exactstream.index.file_table import (
 from exactstream.index.listing import DataFile
 from exactstream.index.reader import Index
 from exactstream.index.row_digests import RowHasher
-from exactstream.index.row_keys import ROW_KEY, list_keyed_digests
+from exactstream.index.row_keys import ROW_KEY, SCHEMA_KEY, list_keyed_digests
 from exactstream.index.row_search import (
     EQUAL_STRENGTH,
     FileRows,
@@ -244,7 +244,9 @@ class VersionSearch:
         if not _select_related(named, added := self._select_keyed(added), self._moves):
             return
         if all(part.file.content_digest for part in named + added):  # A version keeps its key.
-            return
+            chunks = iterate_keys(self._store, self._select_keyed(named))
+            if all(chunk.keys[:, SCHEMA_KEY].all() for chunk in chunks):
+                return
         unmatched = self._select_unmatched(self._select_keyed(named), added)
         related = _select_related(unmatched, added, self._moves, lambda move: not move.is_tracked)
         gone = self._select_keyed(select_rows_after(own.files, other.map_row_counts()))
