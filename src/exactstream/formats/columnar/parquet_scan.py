@@ -188,7 +188,8 @@ class _ParquetScanner:
         )
         file, group = self._file, self._row_groups[group_index]
         if self._has_divided_lz4:
-            results = (hadoop_lz4.read_chunk(self._source, c.metadata) for c in group.chunks)
+            leaves = (leaf for leaves in self._get_chunks(group_index) for leaf in leaves)
+            results = (hadoop_lz4.read_chunk(self._source, leaf) for leaf in leaves)
             chunks, data = zip(*results, strict=True)
             file, group_index = self._chunk_reader.open_chunks(chunks, data, group.row_count), 0
         for batch in iterate_batches(file, group_index, names, row_size):
