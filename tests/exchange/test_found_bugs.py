@@ -1,5 +1,6 @@
 """Cases that an independent check of the exchange has found. An open bug has a strict xfail."""
 
+import json
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
@@ -9,8 +10,10 @@ import pytest
 
 from exactstream import BalanceOptions, Loader, LoaderOptions, Source, TimeoutOptions
 from tests.support.balanced_jobs import check_steps, read_reference_steps
+from tests.support.consume_job import ConsumeJob
 from tests.support.loader_jobs import create_corpus, run_ranks
 
+ENTRY_FIELDS = ("row_ids", "split_ids", "slots", "digests")
 SHORT_TIMEOUT = LoaderOptions(timeouts=TimeoutOptions(peer_seconds=5))
 
 
@@ -133,3 +136,39 @@ def test_step_keeps_its_rows_and_their_slot_distances_when_a_later_weight_is_sch
         batch = next(loader)
     assert batch.row_ids == expected.row_ids
     assert np.diff(batch.slots).tolist() == np.diff(expected.slots).tolist()
+
+
+def reverse_batch(first_events, second_events):
+    batch = next(event for event in first_events if event["type"] == "batch")
+    for name in ENTRY_FIELDS:
+        batch[name].reverse()
+
+
+def give_other_batch_in_partial_step(first_events, second_events):
+    """Rank 0 logs the last batch of rank 1, which is killed before that step."""
+    first_index, second_index = (
+        max(index for index, event in enumerate(events) if event["type"] == "batch")
+        for events in (first_events, second_events)
+    )
+    first_events[first_index] |= {name: second_events[second_index][name] for name in ENTRY_FIELDS}
+    del first_events[first_index + 1 :], second_events[second_index:]
+
+
+@mark_known_issue("verify checks the assignment only of complete steps in which items moved")
+@pytest.mark.parametrize("alter_logs", [reverse_batch, give_other_batch_in_partial_step])
+def test_verify_finds_a_wrong_batch_in_an_even_step(tmp_path, alter_logs):
+    """Release 0.2 reports both."""
+    job, reference = ConsumeJob(tmp_path), ConsumeJob(tmp_path / "reference")
+    job.generate_source()
+    reference.generate_source().run_threads(1)
+    job.run_threads(2, "--stop-step 8 --no-final-checkpoint")
+    logs = sorted(job.read_logs().items(), key=lambda log: find_rank(log[1]))
+    alter_logs(*(events for _, events in logs))
+    for path, events in logs:
+        path.write_text("".join(f"{json.dumps(event)}\n" for event in events))
+    job.run_threads(1)
+    assert job.verify_logs(reference_directory=reference.log_directory).violations
+
+
+def find_rank(events):
+    return next(event["rank"] for event in events if "rank" in event)

@@ -142,7 +142,8 @@ class Campaign(ProcessFaults, ExchangeFaults):
     def draw_balance_options(self, needs_moves):
         if not needs_moves and self.generator.random() < 0.3:
             return {}
-        balance = msgspec.json.encode(draw_balance(self.generator, self.job.is_packed)).decode()
+        balance = draw_balance(self.generator, self.job.is_packed, needs_moves)
+        balance = msgspec.json.encode(balance).decode()
         return {"balance": balance, "shift_labels": self.generator.randrange(2)}
 
     def run_reader(self, name, process_count, options, environment):

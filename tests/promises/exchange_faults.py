@@ -7,6 +7,7 @@ from tests.promises import corpus, records
 from tests.promises.peer_proxy import DAMAGE_NAMES
 from tests.promises.process_faults import DEFAULTS
 
+MAX_UNMOVED_STEP_COUNT = 100
 PROXIED = DEFAULTS | {"peer_proxy": [], "min_process_count": 4}
 EXCHANGE_LAUNCH_OPTIONS = dict.fromkeys(
     (
@@ -22,15 +23,16 @@ EXCHANGE_LAUNCH_OPTIONS = dict.fromkeys(
 )
 
 
-def draw_balance(generator, is_packed):
+def draw_balance(generator, is_packed, needs_moves):
+    """With `needs_moves`, the items have different costs."""
     choose = generator.choice
     unit = choose([None, "row", *["fragment"] * 2 * is_packed])
-    has_row_cost = generator.random() < (0.2 if is_packed else 0.9)
+    has_row_cost = generator.random() < (0.2 if is_packed else 0.9 + needs_moves)
     min_limit = corpus.SEQUENCE_LENGTH if is_packed else corpus.MAX_ROW_COST
     max_tokens = choose([None, None, min_limit, min_limit + 7, 3 * min_limit])
     return records.Balance(
         unit,
-        choose([0, 0.01, 2]) if has_row_cost != is_packed else 0,
+        choose([0, 0.01, 2][needs_moves:]) if has_row_cost != is_packed else 0,
         has_row_cost,
         max_tokens if is_packed or has_row_cost else None,
     )
@@ -44,15 +46,19 @@ class ExchangeFaults:
         return len(records.select_records(logs, records.PeerFaultInjected))
 
     def start_peer_fault(self, launch, fault_name, target="all"):
-        """Return once the fault has hit a message. Deleting the returned file ends it."""
-        fault_count = self.count_peer_faults(launch)
+        """Return once the fault has hit a message. Deleting the returned file ends it.
+
+        A launch with fewer items per step than workers can move none.
+        """
+        max_batch_count = launch.count_batches() + MAX_UNMOVED_STEP_COUNT * len(launch.processes)
         path = self.record_directory / f"{launch.name}-{target}.peer-fault"
         path.symlink_to(fault_name)
-        launch.wait_until(
-            lambda: self.count_peer_faults(launch) > fault_count or launch.has_exited_worker(),
-            f"the peer fault {fault_name!r}",
-            poll_seconds=0.1,
-        )
+
+        def is_done():
+            has_moved_nothing = launch.count_batches() > max_batch_count
+            return self.count_peer_faults(launch) or has_moved_nothing or launch.has_exited_worker()
+
+        launch.wait_until(is_done, f"the peer fault {fault_name!r}", poll_seconds=0.1)
         return path
 
     def damage_peer_traffic(self, launch):

@@ -8,7 +8,7 @@ from tests.promises.campaign import Campaign, check_timeout_errors, record_job, 
 from tests.promises.checker import find_violations
 from tests.promises.history import History, read_history
 from tests.promises.launch import NO_FAULT_OPTIONS
-from tests.promises.records import Closed, SaveFinished, read_logs
+from tests.promises.records import Closed, PeerFaultInjected, SaveFinished, read_logs
 from tests.promises.row_checks import check_exactly_once
 
 FRAGMENT_OPTIONS = {"balance": '{"unit": "fragment", "max_microbatch_tokens": 24}'}
@@ -42,6 +42,8 @@ def test_history_keeps_the_promises(job_name, store_name, epoch_count, fault_nam
     history = read_history(tmp_path / "records")
     assert len(history.rollbacks) == fault_counts["roll_back_live_run"]
     assert any(run.start.read_only for run in history.runs)
+    has_peer_faults = any(worker.find_record(PeerFaultInjected) for worker in history.workers)
+    assert has_peer_faults == history.job.is_balanced
     assert find_violations(history) == {}
 
 
