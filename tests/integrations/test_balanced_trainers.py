@@ -41,9 +41,10 @@ FRAGMENT_MICROBATCHES = BalanceOptions(unit="fragment", max_microbatch_tokens=20
 
 
 class Case(NamedTuple):
-    balance: BalanceOptions
+    balance: BalanceOptions | None
     is_packed: bool = True
     is_elastic: bool = False
+    has_replicas: bool = False  # All processes are then replicas of one rank.
     collator: object = COLLATOR
     loss: str = "model"  # For `LoaderTrainer`. "mean" is declared as such, and "sum" is a function.
 
@@ -75,13 +76,15 @@ CASES = [
     Case(FRAGMENTS),
     Case(FRAGMENT_MICROBATCHES, collator=PackedCollator(shift_labels=False, pad_to_multiple_of=64)),
     Case(FRAGMENT_MICROBATCHES, is_elastic=True),
+    Case(FRAGMENTS, has_replicas=True),
+    Case(ROW_MICROBATCHES, is_packed=False, collator=pad_rows),
 ]
 TRAINER_CASES = [
     Case(FRAGMENT_MICROBATCHES, loss="mean"),
     Case(FRAGMENT_MICROBATCHES, loss="sum"),
     Case(FRAGMENT_MICROBATCHES, collator=partial(COLLATOR)),
     Case(BalanceOptions(unit="row", row_cost=count_tokens), is_packed=False, collator=pad_rows),
-    Case(ROW_MICROBATCHES, is_packed=False, collator=pad_rows),
+    Case(None, is_packed=False, is_elastic=True, collator=pad_rows),
 ]
 
 
@@ -148,21 +151,26 @@ def train_with_trainer(model, case, create_loader, directory, max_steps, **optio
 
 
 class LanguageModule(lightning.LightningModule):
-    def __init__(self, model):
+    def __init__(self, model, case):
         super().__init__()
-        self.model, self.automatic_optimization = model, False
+        self.model, self.case, self.automatic_optimization = model, case, False
 
     def configure_optimizers(self):
         return torch.optim.SGD(self.parameters(), LEARNING_RATE)
 
     def training_step(self, batch):
         optimizer = self.optimizers()
+        if self.case.is_packed:
+            target_count = batch.global_target_count
+        else:
+            labels = [label for row in batch.rows for label in row["labels"] if label != -100]
+            target_count = self.all_gather(len(labels)).sum()
+        world_size = 1 if self.case.has_replicas else self.trainer.world_size
         for microbatch in batch.iterate_microbatches():
+            inputs = microbatch.collated or pad_rows([{"input_ids": [0], "labels": [-100]}])
             with optimizer.toggle_model(sync_grad=microbatch.is_last):
-                output = self.model(
-                    **microbatch.collated, num_items_in_batch=batch.global_target_count
-                )
-                self.manual_backward(output.loss * self.trainer.world_size)
+                output = self.model(**inputs, num_items_in_batch=target_count)
+                self.manual_backward(output.loss * world_size)
         optimizer.step()
         optimizer.zero_grad()
 
@@ -178,7 +186,7 @@ def train_with_lightning(model, case, create_loader, directory, max_steps, proce
         enable_progress_bar=False,
     )
     data = LoaderDataModule(partial(create_loader, collate=case.collator))
-    trainer.fit(LanguageModule(model), datamodule=data, ckpt_path="last")
+    trainer.fit(LanguageModule(model, case), datamodule=data, ckpt_path="last")
 
 
 def list_cases(trainer_name):
@@ -195,6 +203,9 @@ def train_cases(trainer_name, max_steps, launch):
         create = partial(
             create_loader, launch.index_location, case, checkpoint_location=directory / "data"
         )
+        if case.has_replicas:
+            replicas = {"replica_index": launch.rank, "replica_count": launch.process_count}
+            create = partial(create, rank=0, world_size=1, **replicas)
         train_model(model, case, create, directory / "model", max_steps)
         distributed.all_gather_object(counts := [0] * launch.process_count, forward_hook.call_count)
         assert len(set(counts)) == 1, f"{case} gave the forward pass counts {counts}"
