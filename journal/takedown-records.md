@@ -9,8 +9,8 @@ index, for a new source on moved, resharded or extended files, and for a source 
 | Write a marker into the data location | It can be read-only, and `index` promises never to write there. |
 | Turn the takedown into exclusions of the job | That needs a log record, which fences a live run. And exclusions follow moved rows only between related builds. |
 | Refuse every index without that history | It refuses each unrelated source, and new files as another source, which the manual recommends. |
-| Search the row keys of every source | Keys have 20 to 90 bytes per row, so rank 0 would read 20 to 90 GB for each billion rows of an unrelated source before the first step. |
-| Keep a record in the checkpoint location, compare files by digest, and search the keys of the same corpus | Chosen |
+| Search the row keys of every source | A search of 1,048,576 local rows for 1,000 erased ones took 0.45 to 0.57 CPU seconds in three runs. That extrapolates to 8 minutes before the first step for each billion rows of an unrelated source, and 8 s for 2²⁴. |
+| Keep a record in the checkpoint location, compare files by digest, and search the keys of the same corpus, or of up to 2²⁴ rows | Chosen |
 
 `remove_copies` writes the record into each named location. A run writes that of each of its indexes, and a fork copies them. A record
 needs nothing from the old index, which may be deleted. The result of a search is stored under the fingerprint, so a later resume
@@ -22,5 +22,5 @@ The run is refused instead of omitting the rows, because the new index still sto
 location, and the data is unchanged, so that job reads the same bytes whether or not it happened, and must deliver the rows if it did
 not. The command lists the originals that still hold the rows.
 
-A copy in another directory in which no file begins like an old one, as after a shuffle, could be found, but only by the full search
-above. It counts as another corpus, which needs its own takedown.
+**What is open.** A larger copy in another directory in which no file begins like an old one, as after a shuffle or with a new column.
+Only the full search above would find its rows.

@@ -46,6 +46,10 @@ def move_and_reshard_files():
     return reshard_files("moved", B + A[::-1])
 
 
+def move_and_rewrite_files():
+    return reshard_files("moved", score=0.5)
+
+
 def read_new_source(location="job", **options):
     return read_keys({"new": Source("other", allow_repeated_rows=True, **options)}, location)
 
@@ -67,10 +71,26 @@ def test_stopped_job_refuses_the_rows_of_an_equal_index():
     assert keys == {*A, *B} - {erased_key}
 
 
-@pytest.mark.parametrize(
-    "change_files", [keep_files, move_files, reshard_files, add_column, move_and_reshard_files]
+UNRELATED = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="it looks like another corpus"
 )
-def test_new_source_does_not_restore_an_erased_row(change_files):
+
+
+@pytest.mark.parametrize(
+    ("change_files", "is_large"),
+    [
+        (keep_files, True),
+        (move_files, True),
+        (reshard_files, True),
+        (add_column, True),
+        (move_and_reshard_files, True),
+        (move_and_rewrite_files, False),
+        pytest.param(move_and_rewrite_files, True, marks=UNRELATED),
+    ],
+)
+def test_new_source_does_not_restore_an_erased_row(monkeypatch, change_files, is_large):
+    if is_large:
+        monkeypatch.setattr("exactstream.index.takedown_record._MAX_UNRELATED_ROW_COUNT", 0)
     read_keys("index", "job", 1)
     remove_copies("index", row_ids=[7], checkpoint_locations=["job"])
     rebuild_index("other", change_files())
@@ -101,6 +121,16 @@ def test_takedown_of_a_paused_source_applies_to_the_others(location):
     sources = {"old": Source("index", weight=0), "new": Source("other", allow_repeated_rows=True)}
     with pytest.raises(DataError, match=REFUSAL):
         read_keys(sources, location)
+
+
+def test_record_has_the_files_that_the_latest_build_lacks():
+    read_keys("index", "job", 1)
+    shutil.copytree("data", "backup")
+    Path("data/a.jsonl").unlink()
+    rebuild_index(always_copy=True)
+    remove_copies("index", paths=["a.jsonl"], checkpoint_locations=["job"])
+    rebuild_index("other", "backup")
+    assert read_with_listed_exclusions(read_new_source) == set(B)
 
 
 def test_previous_index_resolves_the_refusal():

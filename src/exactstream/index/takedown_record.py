@@ -37,6 +37,8 @@ from exactstream.threads import map_requests
 logger = logging.getLogger(__name__)
 
 _MAX_KEYED_ROW_COUNT = 1 << 17  # Of wholly erased files. Single rows always have keys.
+# Rank 0 searches before the first step, and keys have up to 90 bytes per row.
+_MAX_UNRELATED_ROW_COUNT = 1 << 24
 
 
 class TakedownRecord(msgspec.Struct, frozen=True):
@@ -150,31 +152,32 @@ def _match_files(record: TakedownRecord, files: Sequence[IndexedFile]) -> Iterab
 def _match_rows(
     record: TakedownRecord, index: Index, files: Sequence[IndexedFile]
 ) -> list[FileRows]:
-    """Search the new files of the same corpus. The keys of another one can take hours to read."""
-    signatures = (signature for file in files for signature in _list_signatures(file))
-    is_same_corpus = are_nested(record.data_location, index.data_location)
-    if not is_same_corpus and set(record.signatures).isdisjoint(signatures):
-        return []
+    """Search the files that the record's index never had, except those of another large corpus."""
     known_digests = set(record.digests)
     new_parts = [
         FileRows(file, create_range(0, file.row_count))
         for file in files
         if file.row_count and file.digest and file.get_content_digest() not in known_digests
     ]
-    if not (new_parts and record.keys):
+    signatures = (signature for file in files for signature in _list_signatures(file))
+    is_same_corpus = are_nested(record.data_location, index.data_location)
+    is_same_corpus |= not set(record.signatures).isdisjoint(signatures)
+    is_large = sum(part.file.row_count for part in new_parts) > _MAX_UNRELATED_ROW_COUNT
+    if not (new_parts and record.keys) or (is_large and not is_same_corpus):
         return []
     if (
         read_file_table(index.index_store, index.fingerprint).options.key_columns
         != record.key_columns
     ):
-        return new_parts
-    logger.warning(
+        return new_parts if is_same_corpus else []
+    logger.info(
         "searching %d files of %s for the rows that takedowns have erased from %s",
         len(new_parts),
         index.location,
         record.index_location,
     )
-    table = KeyTable(np.frombuffer(record.keys, "<i8").reshape(-1, KEY_COUNT))
+    erased_keys = np.frombuffer(record.keys, "<i8").reshape(-1, KEY_COUNT)
+    table = KeyTable(erased_keys)
     store = allow_optional_objects(index.index_store, ROOT_NAME)
 
     def search_file(part: FileRows) -> FileRows:
@@ -183,12 +186,14 @@ def _match_rows(
             for indices, keys in iterate_file_keys(store, part.file.digest, part.rows):
                 matches.append(indices[table.find_labels(keys)[0]])
         except FileNotFoundError:
-            return part
+            return part if is_same_corpus else FileRows(part.file, RowRanges())
         return FileRows(part.file, RowRanges(starts := np.concatenate(matches), starts + 1))
 
     parts = map_requests(search_file, new_parts, is_concurrent=store.has_high_latency)
-    # If a sample of the erased rows is found, the others may be in any new file.
-    is_found = any(part.rows.row_count for part in parts)
+    # If a sample of the erased rows is found, the others may be in any new file. Another corpus
+    # can have a few of them by chance.
+    min_row_count = 1 if is_same_corpus else len(erased_keys) / 2
+    is_found = sum(part.rows.row_count for part in parts) >= min_row_count
     return new_parts if is_found and not record.has_all_keys else parts
 
 
