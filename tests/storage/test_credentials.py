@@ -82,7 +82,8 @@ def test_each_operation_retries_with_renewed_credentials(
 ):
     store = open_with_source("container", retry_timeout_seconds=30)
     store.write_object("a", b"x")
-    store.list_objects()  # Listings cache credentials of their own.
+    store.upload_file("a", __file__)  # Uploads and listings cache credentials of their own.
+    store.list_objects()
     credential_server.expire_credentials()
     getattr(store, method)(*arguments)
     assert credential_server.counts["expired_request"] >= 1
