@@ -17,10 +17,20 @@ def test_partitions_keep_their_rows_in_order(monkeypatch, partition_count, max_b
     rows = [generator.bytes(size) for size in generator.integers(0, 40, len(numbers))]
     output = partitions.RowPartitions(partition_count, file)
     for start in range(0, len(rows), 70):
-        output.append_rows(rows[start : start + 70], numbers[start : start + 70])
+        packed_rows = partitions.PackedRows.from_rows(rows[start : start + 70])
+        output.append_rows(packed_rows, numbers[start : start + 70])
     assert bool(file.tell()) == (partition_count > 1 and max_buffered_bytes < 1 << 30)
     for number in range(partition_count):
         expected_rows = [rows[index] for index in np.flatnonzero(numbers == number)]
-        actual_rows, sizes = output.pop_rows()
-        assert actual_rows.tolist() == expected_rows
+        data, sizes = output.pop_rows()
+        assert data == b"".join(expected_rows)
         assert sizes.tolist() == list(map(len, expected_rows))
+
+
+@pytest.mark.parametrize("min_arrow_row_count", [0, 1000])
+@pytest.mark.parametrize("indices", [[3, 0, 2], [1], [2, 1, 0, 3]])
+def test_gathered_rows_are_concatenated(monkeypatch, min_arrow_row_count, indices):
+    monkeypatch.setattr(partitions, "_MIN_ARROW_ROW_COUNT", min_arrow_row_count)
+    rows = [b"abc", b"", b"d" * 100, b"\0e"]
+    gatherer = partitions.RowGatherer(partitions.PackedRows.from_rows(rows))
+    assert bytes(gatherer.gather_rows(np.array(indices))) == b"".join(rows[i] for i in indices)

@@ -7,20 +7,21 @@ entry, so a killed build leaves no row behind. See journal/build-speed.md.
 import os
 import shutil
 import tempfile
+from array import array
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 import zstandard
 from xxhash import xxh3_64_intdigest
 
 from exactstream.errors import StorageError
-from exactstream.formats.base import IntArray
+from exactstream.formats.base import Buffer, IntArray
 from exactstream.formats.compressed import thread_state
+from exactstream.index.shuffled.partitions import PackedRows
 from exactstream.order.ragged import expand_ranges
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import compute_offsets, group_indices
@@ -31,11 +32,10 @@ COMPRESSED_SIZE_RATIO, UNCOMPRESSED_SIZE_RATIO = 2, 8
 _MAX_FILE_COUNT = 32  # The writes to one file are serial.
 _WRITE_BYTES = 512 << 10
 _READ_BYTES = 1 << 20
-# The columns of a file's table, which has a row for each *piece*: the rows of one scanned block.
-_ROW_COUNT, _START, _SIZE, _CHECKSUM, _IS_COMPRESSED = range(_COLUMN_COUNT := 5)
-
-_encode_piece = msgspec.msgpack.Encoder().encode
-_decode_piece = msgspec.msgpack.Decoder(list[bytes]).decode
+_MAX_WRITTEN_PIECE_COUNT = 512  # `writev` takes 1,024.
+# The columns of a file's table, which has a row for each *piece*: the rows of one scanned block,
+# after their 32-bit sizes. A piece without a compressed size is not compressed.
+_ROW_COUNT, _START, _DATA_SIZE, _COMPRESSED_SIZE, _CHECKSUM = range(_COLUMN_COUNT := 5)
 
 
 class SpooledFile(NamedTuple):
@@ -88,36 +88,38 @@ class SpoolWriter:
     def add_rows(self, rows: list[bytes]) -> None:
         if not rows:
             return
-        self._uncompressed_bytes -= len(piece := _encode_piece(rows))
-        if is_compressed := self._uncompressed_bytes < 0:
-            piece = self._compressor.compress(piece)
-        checksum = _compute_checksum(piece)
-        self._entries.append(
-            (len(rows), self._buffered_byte_count, len(piece), checksum, is_compressed)
-        )
+        piece = b"".join([head := array("I", map(len, rows)).tobytes(), *rows])
+        data, compressed_size = memoryview(piece)[len(head) :], 0
+        self._uncompressed_bytes -= len(piece)
+        if self._uncompressed_bytes < 0:
+            compressed_size = len(piece := self._compressor.compress(piece))
+        entry = len(rows), self._buffered_byte_count, len(data), compressed_size
+        self._entries.append((*entry, _compute_checksum(head, data)))
         self._pieces.append(piece)
         self._buffered_byte_count += len(piece)
-        if self._buffered_byte_count >= _WRITE_BYTES:
+        is_full = len(self._pieces) == _MAX_WRITTEN_PIECE_COUNT
+        if is_full or self._buffered_byte_count >= _WRITE_BYTES:
             self._write_pieces()
 
     def finish_file(self) -> SpooledFile:
         self._write_pieces()
         data = np.concatenate(self._table).tobytes()
-        return SpooledFile(self._path, self._append_bytes(data), len(data))
+        return SpooledFile(self._path, self._append_bytes([data]), len(data))
 
     def _write_pieces(self) -> None:
         entries = np.array(self._entries, np.int64).reshape(-1, _COLUMN_COUNT)
-        entries[:, _START] += self._append_bytes(b"".join(self._pieces))
+        entries[:, _START] += self._append_bytes(self._pieces)
         self._table.append(entries)
         self._pieces, self._entries, self._buffered_byte_count = [], [], 0
 
-    def _append_bytes(self, data: bytes) -> int:
-        """Return the offset of `data`. Other processes append too, so it needs a single write."""
+    def _append_bytes(self, parts: list[bytes]) -> int:
+        """Return the offset of `parts`. Other processes append too, so they need a single write."""
+        size = sum(map(len, parts))
         try:
             with Path(self._path).open("ab", buffering=0) as file:
-                while file.write(data) < len(data):  # The repetition raises the cause.
+                while os.writev(file.fileno(), parts) < size:  # The repetition raises the cause.
                     pass
-                return file.tell() - len(data)
+                return file.tell() - size
         except OSError as error:
             raise create_write_error(error) from None
 
@@ -126,8 +128,8 @@ class SpoolWriter:
         return zstandard.ZstdCompressor(1)
 
 
-def _compute_checksum(piece: bytes | memoryview) -> int:
-    return xxh3_64_intdigest(piece) >> 1
+def _compute_checksum(head: Buffer, data: Buffer) -> int:
+    return xxh3_64_intdigest(data, xxh3_64_intdigest(head)) >> 1
 
 
 class SpoolReader:
@@ -150,21 +152,45 @@ class SpoolReader:
             first_row_id = offsets.item(-1)
         self._pieces: IntArray = np.concatenate(parts)
 
-    def iterate_rows(self, row_ids: RowRanges) -> Iterator[tuple[list[bytes], IntArray]]:
-        """Yield the rows of the pieces that hold any of `row_ids`, with ascending IDs."""
+    def count_bytes(self, row_ids: RowRanges) -> int:
+        """Return the size of the result of `read_rows`."""
+        return int(self._select_pieces(row_ids)[:, _DATA_SIZE].sum())
+
+    def _select_pieces(self, row_ids: RowRanges) -> IntArray:
         starts, counts = self._pieces[:, _COLUMN_COUNT], self._pieces[:, _ROW_COUNT]
         is_needed = row_ids.count_rows_before(starts) < row_ids.count_rows_before(starts + counts)
-        pieces = self._pieces[is_needed]
-        sizes = pieces[:, _SIZE] << 2 * pieces[:, _IS_COMPRESSED]
-        for indices in group_indices(sizes.cumsum() // _READ_BYTES):
-            rows: list[bytes] = []
-            for _, start, size, checksum, is_compressed, _, descriptor in pieces[indices].tolist():
-                if _compute_checksum(piece := os.pread(descriptor, size, start)) != checksum:
-                    raise StorageError(
-                        f"a temporary file in {tempfile.gettempdir()} fails its checksum; run this "
-                        "build again"
-                    )
-                if is_compressed:
-                    piece = thread_state.zstd_decompressor.decompress(piece)
-                rows += _decode_piece(piece)
-            yield rows, expand_ranges(pieces[indices, _COLUMN_COUNT], pieces[indices, _ROW_COUNT])
+        return self._pieces[is_needed]
+
+    def read_rows(self, row_ids: RowRanges) -> tuple[PackedRows, RowRanges]:
+        """Return the rows of the pieces that hold any of `row_ids`, and the IDs of all those."""
+        starts = (pieces := self._select_pieces(row_ids))[:, _COLUMN_COUNT]
+        return _read_pieces(pieces), RowRanges(starts, starts + pieces[:, _ROW_COUNT])
+
+    def iterate_rows(self, row_ids: RowRanges) -> Iterator[tuple[PackedRows, IntArray]]:
+        """Like `read_rows`, in parts."""
+        pieces = self._select_pieces(row_ids)
+        for indices in group_indices(pieces[:, _DATA_SIZE].cumsum() // _READ_BYTES):
+            part = pieces[indices]
+            yield _read_pieces(part), expand_ranges(part[:, _COLUMN_COUNT], part[:, _ROW_COUNT])
+
+
+def _read_pieces(pieces: IntArray) -> PackedRows:
+    sizes = np.empty(pieces[:, _ROW_COUNT].sum(), np.uint32)
+    free_data = all_data = np.empty(pieces[:, _DATA_SIZE].sum(), np.uint8).data
+    free_heads = sizes.view(np.uint8).data
+    for row_count, start, size, compressed_size, checksum, _, descriptor in pieces.tolist():
+        head, free_heads = free_heads[: 4 * row_count], free_heads[4 * row_count :]
+        data, free_data = free_data[:size], free_data[size:]
+        if compressed_size:
+            with suppress(zstandard.ZstdError, ValueError):  # The checksum reports it.
+                frame = os.pread(descriptor, compressed_size, start)
+                piece = memoryview(thread_state.zstd_decompressor.decompress(frame))
+                head[:], data[:] = piece[: len(head)], piece[len(head) :]
+        else:
+            os.preadv(descriptor, [head, data], start)
+        if _compute_checksum(head, data) != checksum:
+            raise StorageError(
+                f"a temporary file in {tempfile.gettempdir()} fails its checksum; run this build "
+                "again"
+            )
+    return PackedRows(all_data, sizes.astype(np.int64))

@@ -43,7 +43,14 @@ def encode_block(
     compressor: zstandard.ZstdCompressor,
 ) -> bytes:
     """`table` has the file numbers, the row indices and the sizes. A tombstone's row is None."""
-    head, content = table.astype("<u4").tobytes(), b"".join(filter(None, rows))
+    return encode_content(b"".join(filter(None, rows)), table, seed, compressor)
+
+
+def encode_content(
+    content: Buffer, table: IntArray, seed: int, compressor: zstandard.ZstdCompressor
+) -> bytes:
+    """Like `encode_block`, for the concatenated rows."""
+    head = table.astype("<u4").tobytes()
     stream = compressor.compressobj(len(head) + len(content))
     # Separate entropy codes for the table make a block of short rows 1.4% smaller.
     frame = stream.compress(head) + stream.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK)

@@ -26,10 +26,10 @@ from exactstream.index.shuffled.blocks import (
     TABLE_BYTES_PER_ROW,
     compute_block_seed,
     create_compressor,
-    encode_block,
+    encode_content,
 )
 from exactstream.index.shuffled.objects import BLOCK_TABLE_SUFFIX
-from exactstream.index.shuffled.partitions import RowPartitions
+from exactstream.index.shuffled.partitions import PackedRows, RowGatherer, RowPartitions
 from exactstream.index.shuffled.tombstones import GroupObjects
 from exactstream.index.spool import SpooledFile, SpoolReader
 from exactstream.order.ragged import expand_ranges
@@ -100,9 +100,9 @@ class CopyTask(NamedTuple):
             open_temporary_file() as file,
             ExitStack() as stack,
         ):
-            batch_rows = self._iterate_batches(objects, bounds, spill_file, context, stack)
-            for index, (batch, partitions) in enumerate(zip(batches, batch_rows, strict=True)):
-                for data, row_count, size in self._encode_blocks(objects, batch, partitions):
+            batch_rows = self._iterate_batches(objects, batches, spill_file, context, stack)
+            for index, batch in enumerate(batches):
+                for data, row_count, size in self._encode_blocks(objects, batch, *next(batch_rows)):
                     values.append((row_count, 0, size, file.tell(), len(data), 0, True))
                     file.write(data)
                 byte_count = self.byte_count * (index + 1) // len(batches)
@@ -118,43 +118,42 @@ class CopyTask(NamedTuple):
     def _iterate_batches(
         self,
         objects: GroupObjects,
-        bounds: IntArray,
+        batches: Sequence[range],
         spill_file: IO[bytes],
         context: TaskContext,
         resources: ExitStack,
-    ) -> Iterator[RowPartitions]:
-        """For each range of buckets in `bounds`, yield partitions whose first has its rows."""
-        select_rows, reader = objects.buckets.select_rows, None
+    ) -> Iterator[tuple[PackedRows, RowRanges]]:
+        """For each range of buckets, yield rows that include all of its own, and their IDs."""
+        select_rows = objects.buckets.select_rows
+        object_rows = select_rows(range(batches[0].start, batches[-1].stop))
+        reader: SpoolReader | _ScannedRowReader
         if self.spooled_files:
-            row_ids = select_rows(range(bounds[0], bounds[-1]))
-            reader = SpoolReader(self.spooled_files, row_ids, resources)
-        # With many chunks, a batch needs few rows of each block. Spilling decodes each block once.
-        edge_bytes = len(objects.buckets.chunks.lengths) * self.source.options.block_bytes
-        step = 1 if reader and edge_bytes <= MAX_BATCH_BYTES // 4 else len(bounds)
-        iterate_rows = (
-            reader or _ScannedRowReader(self.source, objects.file_offsets, context, resources)
-        ).iterate_rows
-        for start in range(0, len(bounds) - 1, step):
-            part = bounds[start : start + step + 1]
-            partitions = RowPartitions(len(part) - 1, spill_file)
-            batch_rows = [select_rows(range(*pair)) for pair in pairwise(part.tolist())]
-            for rows, ids in iterate_rows(select_rows(range(part[0], part[-1]))):
-                if len(batch_rows) == 1:
-                    numbers = batch_rows[0].contains_rows(ids).astype(np.int64) - 1
-                else:
-                    numbers = part.searchsorted(objects.buckets.find_row_buckets(ids), "right") - 1
-                partitions.append_rows(rows, numbers)
-            yield from [partitions] * len(batch_rows)
+            reader = SpoolReader(self.spooled_files, object_rows, resources)
+            parts = list(map(select_rows, batches))
+            max_byte_count = max(1.5 * reader.count_bytes(object_rows), MAX_BATCH_BYTES)
+            sizes = list(map(reader.count_bytes, parts))
+            if sum(sizes) <= max_byte_count and max(sizes) <= 2 * MAX_BATCH_BYTES:
+                yield from map(reader.read_rows, parts)
+                return
+        else:
+            reader = _ScannedRowReader(self.source, objects.file_offsets, context, resources)
+        # A batch can need only a few rows of a scanned block. Spilling decodes each block once.
+        partitions = RowPartitions(len(batches), spill_file)
+        bounds = np.array([batches[0].start, *(batch.stop for batch in batches)])
+        for rows, row_ids in reader.iterate_rows(object_rows):
+            row_buckets = objects.buckets.find_row_buckets(row_ids)
+            partitions.append_rows(rows, bounds.searchsorted(row_buckets, "right") - 1)
+        yield from ((partitions.pop_rows(), select_rows(batch)) for batch in batches)
 
     def _encode_blocks(
-        self, objects: GroupObjects, buckets: range, partitions: RowPartitions
+        self, objects: GroupObjects, buckets: range, rows: PackedRows, packed_ids: RowRanges
     ) -> Iterator[tuple[bytes, int, int]]:
         """Yield the data, the row count and the decoded size of each block of `buckets`."""
         bounds = objects.buckets.compute_bucket_offsets(np.arange(buckets.start, buckets.stop + 1))
         row_buckets = np.array(buckets).repeat(np.diff(bounds))
         row_ids = objects.buckets.find_row_ids(np.arange(bounds[0], bounds[-1]), row_buckets)
-        numbers = objects.buckets.select_rows(buckets).count_rows_before(row_ids)
-        rows, sizes = (values[numbers] for values in partitions.pop_rows())
+        numbers = packed_ids.count_rows_before(row_ids)
+        gatherer, sizes = RowGatherer(rows), rows.sizes[numbers]
         file_numbers = objects.file_offsets.searchsorted(row_ids, "right") - 1
         table = np.stack([file_numbers, row_ids - objects.file_offsets[file_numbers], sizes])
         offsets = compute_offsets(sizes + TABLE_BYTES_PER_ROW)
@@ -163,8 +162,8 @@ class CopyTask(NamedTuple):
         while start < len(row_ids):
             stop = int(offsets[:-1].searchsorted(offsets[start] + self.source.block_bytes))
             seed = compute_block_seed(name, bounds.item(0) + start, stop - start)
-            data = encode_block(rows[start:stop].tolist(), table[:, start:stop], seed, compressor)
-            rows[start:stop] = b""  # Frees them while they are in the CPU cache.
+            content = gatherer.gather_rows(numbers[start:stop])
+            data = encode_content(content, table[:, start:stop], seed, compressor)
             yield data, stop - start, offsets.item(stop) - offsets.item(start)
             start = stop
 
@@ -204,7 +203,7 @@ class _ScannedRowReader:
             scan_file(file, source.options, RowHasher({}), context.data_store, sidecars)
         self._local_fetcher = ExtentFetcher(context.data_store, sidecars)
 
-    def iterate_rows(self, row_ids: RowRanges) -> Iterator[tuple[list[bytes], IntArray]]:
+    def iterate_rows(self, row_ids: RowRanges) -> Iterator[tuple[PackedRows, IntArray]]:
         """Yield the encoded rows of the blocks that hold any of `row_ids`, with ascending IDs."""
         blocks = list(self._iterate_blocks(row_ids))
         values = [(b.stored_position, b.row_count, b.decoded_byte_count) for b in blocks]
@@ -221,7 +220,7 @@ class _ScannedRowReader:
             for block in chain(*runs):
                 decoder = self._decoders[block.file.format_name]
                 rows += decoder.encode_rows(block, payloads.popleft())
-            yield rows, expand_ranges(starts[indices], row_counts[indices])
+            yield PackedRows.from_rows(rows), expand_ranges(starts[indices], row_counts[indices])
 
     def _iterate_blocks(self, row_ids: RowRanges) -> Iterator[Block]:
         """Yield the blocks that hold any of `row_ids`, with one task's results in memory."""
