@@ -57,11 +57,22 @@ from exactstream import build_index
 options = json.loads(sys.argv[3])
 if not options.keys() <= inspect.signature(build_index).parameters.keys():
     sys.exit(print("null"))
-cpu_seconds, start_time = sum(os.times()[:4]), time.perf_counter()
-build_index(*sys.argv[1:3], **options)
+cpu_seconds, start_time, phases = sum(os.times()[:4]), time.perf_counter(), []
+
+def record_progress(byte_count, total):
+    if not byte_count and total > 1 << 20 and not (phases and len(phases[-1]) == 1):
+        phases.append({0: time.perf_counter() - start_time})
+    for percent in (50, 90, 100):
+        if phases and byte_count >= 0.00999 * percent * total > 1 << 20:
+            phases[-1].setdefault(percent, time.perf_counter() - start_time)
+
+build_index(*sys.argv[1:3], report_progress=record_progress, **options)
 seconds = [sum(os.times()[:4]) - cpu_seconds, time.perf_counter() - start_time]
 own_kib = int(re.search(r"VmHWM:\\s*(\\d+)", pathlib.Path("/proc/self/status").read_text())[1])
 peak_kib = max(own_kib, resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)
+times = "; ".join(" ".join(f"{value:.1f}" for value in phase.values()) for phase in phases)
+kernel_seconds = os.times().system + os.times().children_system
+print(f"Phases at 0, 50, 90 and 100%: {times}. Kernel: {kernel_seconds:.0f} s", file=sys.stderr)
 print(json.dumps([*seconds, peak_kib / 1024]))
 """
 
