@@ -2,11 +2,15 @@
 
 import re
 
-# The complete messages come first: a row that merely mentions memory does not quote one of them.
-_MEMORY_PHRASE = re.compile(
+# The complete messages: a row that merely mentions memory does not quote one of them.
+ALLOCATION_MESSAGE = (
     r"\A((CUDA|HIP|XPU|MPS)( error:| backend)? out of memory|std::bad_alloc|can't start new thread"
     r"|(\[enforce fail|DefaultCPUAllocator)(?=.*(allocate|enough|out of) memory)).{0,180}"
-    r"|Allocation error : not enough memory"  # zstandard
+    r"|\A[\w ]+: Allocation error : not enough memory"  # zstandard
+    r"|\AOpenCV[^\n]*\(-4:Insufficient memory\)"
+)
+_MEMORY_PHRASE = re.compile(
+    rf"{ALLOCATION_MESSAGE}"
     r"|out of memory: line \d+"  # Expat
     r"|out of memory( error)? when \w+ image file"  # Pillow
     r"|not enough memory to allocate buffer"  # orjson

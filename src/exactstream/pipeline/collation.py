@@ -5,7 +5,6 @@ Any other callable runs inside `next()`. Each result of a user's code is copied 
 the next call may reuse its buffers.
 """
 
-import copy
 import inspect
 import logging
 import threading
@@ -22,6 +21,7 @@ from exactstream.order.steps import Step
 from exactstream.packed_collator import PackedCollator
 from exactstream.pipeline.collated_copy import copy_collated
 from exactstream.transform.factory import TransformFactory
+from exactstream.transform.native_attributes import copy_with_native_attributes
 
 _Collate = Callable[[list[Any]], Any]
 
@@ -72,7 +72,7 @@ def _prepare_collate(collate: _Collate) -> tuple[_Collate, bool]:
         return replace(collate, collate=inner), runs_in_background
     if isinstance(collate, TransformFactory):
         try:  # An argument, such as a tokenizer, may be in use by the trainer.
-            return partial(_collate_and_copy, copy.deepcopy(collate)), True
+            return partial(_collate_and_copy, copy_with_native_attributes(collate)), True
         except Exception as error:
             logger.warning(
                 "collate=%r runs inside next(), because its arguments cannot be copied: %s. To run "

@@ -28,8 +28,8 @@ _SLOW_CALL_SECONDS = 1.0
 _MIN_LOAD_TIMEOUT_SECONDS = 300.0
 FORK_REMEDY = (
     "A plain callable runs in a fork of the trainer. It cannot use CUDA there, a connection or a "
-    "subprocess that the trainer has opened, or the trainer's threads, such as those of Polars or "
-    "obstore. If it needs one, pass a TransformFactory of an importable module, or set "
+    "subprocess that the trainer has opened, or the trainer's threads, such as those of JAX, "
+    "Polars or obstore. If it needs one, pass a TransformFactory of an importable module, or set "
     "TransformOptions(process_count=0)"
 )
 
@@ -196,9 +196,11 @@ class CallMonitor:
         )
 
     def _log_call(self, describe_rows: Callable[[], str]) -> None:
+        needs_remedy = self._remedy and self.slow_call_count == 1  # It may poll until its timeout.
         logger.warning(
-            "The transform takes over %g s at %s (slow call %d of this run)",
+            "The transform takes over %g s at %s (slow call %d of this run)%s",
             _SLOW_CALL_SECONDS,
             describe_rows(),
             self.slow_call_count,
+            self._remedy if needs_remedy else "",
         )

@@ -6,9 +6,16 @@ import sys
 from functools import cache
 from typing import Any
 
+import numpy as np
+
 from exactstream.errors import TransformError, describe_error
 from exactstream.transform.caller import TransformCaller
 from exactstream.transform.factory import TransformFactory
+from exactstream.transform.native_attributes import (
+    read_native_attributes,
+    restore_native_attributes,
+)
+from exactstream.transform.results import reduce_array_subclass
 
 _MAIN_MODULE_NAMES = ("__main__", "__mp_main__")
 
@@ -18,7 +25,8 @@ def pickle_factories(caller: TransformCaller) -> bytes | None:
     if not all(isinstance(function, TransformFactory) for function in caller.list_functions()):
         return None
     try:
-        _FactoryPickler(stream := io.BytesIO(), protocol=5).dump(caller)
+        (pickler := _FactoryPickler(stream := io.BytesIO(), protocol=5)).dump(caller)
+        pickler.dump(pickler.native_attributes.copy())  # It refers to the objects of the first.
     except MemoryError:
         raise
     except Exception:  # For example, the function is nested, or an argument holds a lock.
@@ -29,7 +37,9 @@ def pickle_factories(caller: TransformCaller) -> bytes | None:
 def load_factories(data: bytes) -> TransformCaller:
     """Unpickle the result of `pickle_factories` in a new interpreter."""
     try:
-        caller: TransformCaller = pickle.loads(data)
+        caller: TransformCaller = (unpickler := pickle.Unpickler(io.BytesIO(data))).load()
+        for value, attributes in unpickler.load():
+            restore_native_attributes(value, attributes)
     except (Exception, SystemExit) as error:
         raise TransformError(
             f"a child process cannot load the TransformFactory ({describe_error(error)}). It "
@@ -42,13 +52,17 @@ def load_factories(data: bytes) -> TransformCaller:
 class _FactoryPickler(pickle.Pickler):
     def __init__(self, file: io.BytesIO, protocol: int) -> None:
         super().__init__(file, protocol)
+        self.native_attributes: list[tuple[object, dict[str, object]]] = []
         self._is_importable = cache(_is_importable)
 
     def reducer_override(self, value: Any) -> Any:
         module_name = getattr(value, "__module__", None) if callable(value) else None
         if isinstance(module_name, str) and not self._is_importable(module_name.partition(".")[0]):
             raise pickle.PicklingError(f"a new interpreter cannot import {module_name}")
-        return NotImplemented
+        if attributes := read_native_attributes(value):
+            self.native_attributes.append((value, attributes))
+        is_array = issubclass(type(value), np.ndarray)
+        return reduce_array_subclass(value) if is_array else NotImplemented
 
 
 def _is_importable(package_name: str) -> bool:

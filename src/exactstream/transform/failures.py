@@ -4,6 +4,7 @@ Classes are identified by name, because they need not be imported, or importable
 See journal/bad-row-contract.md.
 """
 
+import re
 import traceback
 from collections.abc import Collection, Iterable
 from enum import Enum
@@ -11,7 +12,7 @@ from itertools import islice
 from typing import NamedTuple
 
 from exactstream.errors import ConfigurationError, format_message, redact_secrets
-from exactstream.memory_errors import find_memory_phrase
+from exactstream.memory_errors import ALLOCATION_MESSAGE, find_memory_phrase
 
 # These sets hold a top-level package and a class name. Subclasses count.
 _DATA_TYPES = {
@@ -23,6 +24,7 @@ _FAULT_TYPES = {
     *("builtins.MemoryError", "builtins.ImportError", "torch.OutOfMemoryError"),
     *("subprocess.TimeoutExpired", "multiprocessing.TimeoutError", "exactstream.StorageError"),
     *("_queue.Empty", "queue.Empty", "queue.Full"),  # The timeouts of a queue.
+    *("concurrent.BrokenExecutor", "threading.BrokenBarrierError"),
 }
 _SYSTEM_ERROR_TYPES = tuple(t for t in OSError.__subclasses__() if t.__module__ == "builtins")
 # Only a subclass of these can be declared, such as one for a deleted key.
@@ -30,8 +32,18 @@ _IO_BASE_TYPES = {
     *("builtins.OSError", "http.HTTPException", "urllib.URLError", "urllib3.HTTPError"),
     *("requests.RequestException", "httpx.HTTPError", "aiohttp.ClientError", "grpc.RpcError"),
     *("botocore.BotoCoreError", "botocore.ClientError", "azure.AzureError"),
-    *("google.GoogleAPIError", "httpx2.HTTPError"),
+    *("google.GoogleAPIError", "httpx2.HTTPError", "obstore.BaseError"),
+    # Each of these has both the errors of a row, such as status 404, and faults, such as 503.
+    *("urllib.HTTPError", "requests.HTTPError", "httpx.HTTPStatusError", "httpx2.HTTPStatusError"),
+    *("aiohttp.ClientResponseError", "obstore.GenericError", "sqlite3.OperationalError"),
+    *("psycopg.OperationalError", "psycopg2.OperationalError", "pymysql.OperationalError"),
 }
+# The faults that libraries report with a class that also has data errors, such as `RuntimeError`.
+_FAULT_MESSAGE = re.compile(
+    rf"{ALLOCATION_MESSAGE}|\A[\w /-]+ \(os error \d+\)\Z"  # Rust
+    r"|\A(This class is not fork-safe|Cannot re-initialize \w+ in forked subprocess)",
+    re.DOTALL,
+)
 # They report invalid data with general classes, such as OSError, EOFError and SyntaxError.
 _DECODER_PACKAGES = {"PIL", "gzip", "bz2", "lzma", "_compression", "compression"}
 # They report a failed allocation with the class of their data errors.
@@ -199,6 +211,8 @@ def _is_fault(error: BaseException) -> bool:
     if _get_error_package(error) in _MEMORY_MESSAGE_PACKAGES and find_memory_phrase(
         format_message(error)
     ):
+        return True
+    if not _is_data_error(error) and _FAULT_MESSAGE.match(format_message(error)):
         return True
     return bool(_list_matching_bases(error, _FAULT_TYPES))
 

@@ -120,7 +120,7 @@ class _ResultPickler(pickle.Pickler):
                 return NotImplemented
             return _find_class, (value.__module__, value.__qualname__, id(value))
         if issubclass(value_type, np.ndarray):
-            return _reduce_array_subclass(value)
+            return reduce_array_subclass(value)
         if is_image_file(value):
             return self._reduce_image(value)
         if issubclass(value_type, getattr(sys.modules.get("torch"), "Tensor", ())):
@@ -182,7 +182,7 @@ def _reduce_array(value: Any) -> Any:
     return NotImplemented
 
 
-def _reduce_array_subclass(value: Any) -> Any:
+def reduce_array_subclass(value: Any) -> Any:
     """Add the attributes that NumPy's pickle omits. Those of a `memmap` describe its mapping."""
     value_type = type(value)
     if (

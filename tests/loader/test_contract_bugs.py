@@ -1,0 +1,132 @@
+"""Wrong or lost rows that an independent check found in the contracts for user code."""
+
+import sqlite3
+from contextlib import closing
+from functools import partial
+
+import numpy as np
+import pytest
+
+from exactstream import Loader, LoaderOptions, TransformFactory, TransformOptions
+from exactstream.errors import TransformError
+from exactstream.transform.failures import FailureKind, get_qualified_name
+from tests.loader.test_bad_row_errors import raise_error
+from tests.loader.test_error_causes import GOOD_IDS, classify_call
+from tests.loader.test_request_errors import (
+    mark_client,
+    read_with_aiohttp,
+    read_with_httpx,
+    read_with_obstore,
+    read_with_urllib,
+    server,  # noqa: F401
+)
+from tests.support.packages import require_packages
+from tests.support.transform_jobs import TransformJob
+
+
+def create_encoder(tokenizer):
+    return lambda _: tokenizer.encode("<s>").ids
+
+
+@require_packages("tokenizers")
+@pytest.mark.parametrize("argument_name", ["transform", "collate"])
+def test_a_factorys_tokenizer_keeps_the_attributes_that_its_pickle_omits(arguments, argument_name):
+    from tokenizers import Tokenizer, models
+
+    tokenizer = Tokenizer(models.BPE({"<": 0, "s": 1, ">": 2}, []))
+    tokenizer.add_special_tokens(["<s>"])
+    tokenizer.encode_special_tokens = True
+    arguments[argument_name] = TransformFactory(create_encoder, tokenizer)
+    with Loader(**arguments) as loader:
+        batch = next(loader)
+    assert (batch.collated or batch.rows[0]) == [0, 1, 2]
+
+
+class ScaledArray(np.ndarray):
+    scale = 1
+
+
+def create_scale_reader(array):
+    return lambda _: array.scale
+
+
+def test_a_factorys_array_keeps_its_attributes(arguments):
+    (array := np.zeros(2).view(ScaledArray)).scale = 5
+    with Loader(**arguments, transform=TransformFactory(create_scale_reader, array)) as loader:
+        assert set(next(loader).rows) == {5}
+
+
+@require_packages("torch")
+def test_a_listed_runtime_error_does_not_cover_a_failed_allocation(arguments):
+    import torch
+
+    def create_worker(byte_count):
+        def transform_row(row):
+            torch.empty(byte_count if row["id"] == 213 else 0, dtype=torch.uint8)
+            return row["id"] != 3 or torch.zeros(3).view(2, 2)
+
+        options = LoaderOptions(transform=TransformOptions(retry_count=0))
+        return {"transform": transform_row, "options": options}
+
+    job = TransformJob(arguments | {"shuffle": False, "split_count": 1})
+    job.run_workers([create_worker(0)], step_count=1, bad_row_errors=[RuntimeError])
+    with pytest.raises(TransformError, match=r"row ID 213\).*environment error"):
+        job.run_workers([create_worker(1 << 60)])
+    job.run_workers([create_worker(0)])
+    assert sorted([*job.list_committed_row_ids(), 3]) == GOOD_IDS
+
+
+def check_no_declaration_covers(function):
+    """A job of release 0.2 accepts the unqualified name of each class that it has listed."""
+    with pytest.raises(Exception, match=r".") as error_info:
+        function()
+    names = [error_info.type.__name__, *map(get_qualified_name, error_info.type.__mro__)]
+    assert classify_call(function, names) is FailureKind.ENVIRONMENT
+
+
+def read_with_requests(endpoint):
+    import requests
+
+    with requests.Session() as session:
+        session.trust_env = False
+        session.get(f"{endpoint}/image").raise_for_status()
+
+
+@pytest.mark.parametrize(
+    "read_image",
+    [
+        *map(mark_client, [read_with_aiohttp, read_with_httpx, read_with_obstore]),
+        pytest.param(read_with_requests, marks=require_packages("requests")),
+        read_with_urllib,
+    ],
+)
+def test_no_declaration_covers_status_503(server, read_image):  # noqa: F811
+    server.status = 503
+    check_no_declaration_covers(partial(read_image, server.endpoint))
+
+
+def test_no_declaration_covers_a_locked_database(tmp_path):
+    connect = partial(sqlite3.connect, tmp_path / "captions.db", timeout=0)
+    with closing(connect()) as writer, closing(connect()) as reader:
+        writer.execute("BEGIN EXCLUSIVE")
+        check_no_declaration_covers(partial(reader.execute, "SELECT * FROM sqlite_master"))
+
+
+@pytest.mark.parametrize(
+    "error",
+    [
+        RuntimeError("can't start new thread"),
+        RuntimeError("std::bad_alloc"),
+        RuntimeError("This class is not fork-safe"),
+        RuntimeError("Cannot re-initialize CUDA in forked subprocess. To use CUDA with"),
+        Exception("Stale file handle (os error 116)"),
+    ],
+    ids=repr,
+)
+def test_no_declaration_covers_a_fault_with_a_general_class(error):
+    check_no_declaration_covers(partial(raise_error, error))
+
+
+def test_a_declared_error_may_quote_a_row_about_memory():
+    function = partial(raise_error, RuntimeError("invalid caption: 'CUDA out of memory'"))
+    assert classify_call(function, ["builtins.RuntimeError"]) is FailureKind.BAD_ROW
