@@ -12,7 +12,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import closing, suppress
-from contextvars import copy_context
+from contextvars import Context, copy_context
 from functools import partial
 from queue import Empty, SimpleQueue
 from typing import Any, TypeVar
@@ -76,6 +76,12 @@ def map_requests(
     if errors:
         raise errors[min(errors)]
     return [results[index] for index in range(len(arguments))]
+
+
+def set_context_variables(context: Context) -> None:
+    """Give this thread the values of `context`, such as NumPy's print options and error mode."""
+    for variable, value in context.items():
+        variable.set(value)
 
 
 def iterate_requests(

@@ -1,6 +1,9 @@
 """Wrong or lost rows that an independent check found in the contracts for user code."""
 
+import decimal
 import sqlite3
+import threading
+import time
 from contextlib import closing
 from functools import partial
 
@@ -130,3 +133,33 @@ def test_no_declaration_covers_a_fault_with_a_general_class(error):
 def test_a_declared_error_may_quote_a_row_about_memory():
     function = partial(raise_error, RuntimeError("invalid caption: 'CUDA out of memory'"))
     assert classify_call(function, ["builtins.RuntimeError"]) is FailureKind.BAD_ROW
+
+
+@pytest.mark.parametrize(
+    "options", [{}, {"thread_count": 2}, {"process_count": 0}, {"process_count": 2}], ids=str
+)
+def test_a_plain_callable_has_the_settings_in_context_variables(arguments, options):
+    def format_third(row):
+        return (str(np.array([1 / 3])), str(decimal.Decimal(1) / 3)) if row["id"] == 577 else None
+
+    arguments["options"] = LoaderOptions(transform=TransformOptions(**options))
+    with np.printoptions(precision=2), decimal.localcontext(prec=3):
+        loader = Loader(**arguments, transform=format_third)
+    with loader:
+        assert [row for batch in loader for row in batch.rows if row] == [("[0.33]", "0.333")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each fork has its own lock")
+def test_a_lock_of_a_plain_callable_protects_its_file(arguments, tmp_path):
+    lock, path = threading.Lock(), tmp_path / "input"
+
+    def convert_row(row):
+        with lock:
+            path.write_text(str(row["id"]))
+            time.sleep(0.005)
+            return path.read_text()
+
+    options = LoaderOptions(transform=TransformOptions(thread_count=3))
+    with Loader(**arguments, transform=convert_row, options=options) as loader:
+        for batch in loader:
+            assert batch.rows == list(map(str, batch.row_ids))

@@ -2,9 +2,12 @@
 
 import sys
 import threading
+from contextvars import copy_context
 
 from exactstream.ipc.child_process import ChildProcess
 from exactstream.options import TransformOptions
+from exactstream.threads import set_context_variables
+from exactstream.transform.call_monitor import CallRecord
 from exactstream.transform.caller import TransformCaller, TransformResult, TransformTask
 from exactstream.transform.executor import TransformPool
 from exactstream.transform.watchdog import start_watchdog
@@ -15,6 +18,7 @@ class TrainerPool(TransformPool):
 
     def __init__(self, caller: TransformCaller, options: TransformOptions) -> None:
         super().__init__(caller, options)
+        self._context = copy_context()
         self._watchdog: ChildProcess | None = None
         self._needs_watchdog = sys.platform == "linux"
         self._watchdog_lock = threading.RLock()
@@ -25,6 +29,11 @@ class TrainerPool(TransformPool):
         if self._watchdog:
             self._watchdog.close()
         super().close()
+
+    def _get_thread_caller(self, record: CallRecord) -> TransformCaller:
+        if record not in self._thread_callers:
+            set_context_variables(self._context)
+        return super()._get_thread_caller(record)
 
     def _run_in_this_thread(self, task: TransformTask) -> TransformResult:
         with self._watchdog_lock:

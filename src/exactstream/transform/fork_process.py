@@ -18,6 +18,7 @@ from exactstream.formats.images import pillow_setup_hooks
 from exactstream.ipc.fork import ForkedProcess
 from exactstream.ipc.rpc import Link, LinkClosedError
 from exactstream.options import TransformOptions
+from exactstream.threads import set_context_variables
 from exactstream.transform.call_monitor import FORK_REMEDY
 from exactstream.transform.caller import TransformCaller
 from exactstream.transform.pool_process import TransformService
@@ -43,9 +44,10 @@ class TransformFork(ForkedProcess):
 def _run_fork(caller: TransformCaller, options: TransformOptions, link: Link) -> None:
     _prepare_libraries(options)
     pillow_setup_hooks.clear()
-    serve = partial(_serve_pipelines, TransformService(caller, FORK_REMEDY), link)
+    service, context = TransformService(caller, FORK_REMEDY), contextvars.copy_context()
+    serve = partial(_serve_pipelines, service, link, context)
     if (options.process_count or 0) > 1:
-        contextvars.Context().run(_call_without_outer_frames, serve)
+        context.run(_call_without_outer_frames, serve)
     else:
         # A new thread has none of the trainer's thread-local state, such as its OpenMP threads,
         # which no longer exist, or PyTorch's default device.
@@ -53,7 +55,10 @@ def _run_fork(caller: TransformCaller, options: TransformOptions, link: Link) ->
         thread.join()
 
 
-def _serve_pipelines(service: TransformService, trainer_link: Link) -> None:
+def _serve_pipelines(
+    service: TransformService, trainer_link: Link, context: contextvars.Context
+) -> None:
+    set_context_variables(context)
     descriptors: list[int] = []
     with suppress(LinkClosedError):
         while True:
