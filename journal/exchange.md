@@ -22,7 +22,27 @@ the step, without making `next()` more than a queue read.
 Reports name slots and fragment indices, not steps' ranks, and requests name slots too. The assignment takes `split % W` as an item's
 owner whoever has reported it, so a batch will not change when splits move between workers.
 
+## Costs
+
+`python -m benchmarks.exchange --steps 100`, 16 workers with two sequences of 4,096 tokens each, on a loaded machine. The figures are CPU
+times per step, of one run.
+
+| Case | In the trainer, rows of 4,175 tokens | Rows of 200 tokens | Received, kB |
+|---|---|---|---|
+| Nothing moves | 0.67 ms | 0.60 ms | 0 |
+| A quarter of the ranks own all splits | 1.9 ms | 1.9 ms | 24 |
+| Sequences by cost | 1.5 ms | 2.0 ms | 9 to 15 |
+| Fragments | 2.1 ms | 2.6 ms | 12 and 0.4 |
+
+The coordinator needs 13 and 35 ms for a step of fragments at 1,024 workers, and 191 and 837 ms at 16,384. The last figure exceeds a
+step of 0.5 s, so such a job needs the planning divided among processes.
+
 ## What failed
+
+- **Spreading the fetches gained nothing.** All ranks get the plans of about five steps at once, and I expected the burst of connections to
+  hold the GIL when trainers call `next()`. `experiments/paced_fetches.patch` moves each fetch to a random time inside a training step.
+  With 317 workers on 32 idle cores, alternated three times, goodput was 0.9811, 0.9824 and 0.9817 without it, and 0.9806, 0.9809 and
+  0.9819 with it. The 99th percentile of `next()` was 0.33 ms in both. Idle ranks cost 0.003, the loader 0.0003 and the harness 0.015.
 
 - **Checksums per message were not enough.** A proxy that repeats a TCP segment's data turned one reply into two valid ones, and the
   second answered the next request. With equal item counts, that would have delivered wrong rows without an error. A reply's checksum

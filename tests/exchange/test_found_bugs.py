@@ -154,7 +154,6 @@ def give_other_batch_in_partial_step(first_events, second_events):
     del first_events[first_index + 1 :], second_events[second_index:]
 
 
-@mark_known_issue("verify checks the assignment only of complete steps in which items moved")
 @pytest.mark.parametrize("alter_logs", [reverse_batch, give_other_batch_in_partial_step])
 def test_verify_finds_a_wrong_batch_in_an_even_step(tmp_path, alter_logs):
     """Release 0.2 reports both."""

@@ -71,6 +71,10 @@ from exactstream.order.state import JobSettings, JobState
 
 # A `Join` has only the digest of larger settings, such as long schedules.
 _MAX_JOIN_SETTINGS_BYTES = 64 << 10
+_EXCHANGE_HINT = (
+    "Its items move between ranks. If that rank is only behind, keep the ranks in step, or raise "
+    "prefetch_rows and max_bytes so that it can prepare the steps in between"
+)
 
 
 class WorkerListener(Protocol):
@@ -459,5 +463,6 @@ class WorkerSession:
             return None
         return CoordinationError(
             f"{operation} waited longer than {name}={limit:g} for {self.describe_awaited()}"
+            + (f". {_EXCHANGE_HINT}" if heartbeat.is_waiting_for_items else "")
             + (f". {self.start_hint}" if self.start_hint and not self.is_started else "")
         )

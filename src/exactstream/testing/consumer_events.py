@@ -71,6 +71,7 @@ def create_batch_event(
         split_ids=batch.split_ids,
         is_last_in_epoch=batch.is_last_in_epoch,
         slots=batch.slots,
+        is_assigned=batch._step.summary is not None,
     )
     if batch.global_slot_count != batch.global_row_count:
         event.global_slot_count = batch.global_slot_count

@@ -170,6 +170,7 @@ class BatchReceived(_Event, tag="batch", gc=False):
     is_last_in_epoch: bool = False
     slots: Sequence[int] = ()
     fragment_indices: Sequence[int] = ()  # With packing: each entry's index in its sequence.
+    is_assigned: bool = False  # Whether the step passed through the exchange.
     global_slot_count: int = 0  # Set with fragments, which the other three counts then refer to.
 
 

@@ -17,30 +17,31 @@ _STEP, _RANK = range(2)
 
 def check_assignment(run: LoggedRun) -> Iterator[Violation]:
     """Repeat the assignment of each step that all ranks have logged."""
-    moved_steps: list[Column] = []
-    wrong_ranks = set()
-    for rank, log in run.logs.items():
-        split_ids, slots = log.entries.split_ids.astype(np.int64), log.entries.slots
-        is_moved = get_owner(split_ids, run.world_size) != rank
-        # Logs without slots come from releases in which no item moved.
-        if (
-            slots.astype(np.int64) % run.split_count != split_ids if len(slots) else is_moved
-        ).any():
-            wrong_ranks.add(rank)
-        elif len(slots):
-            moved_steps.append(log.batches.step.repeat(np.diff(log.entry_offsets))[is_moved])
-    description = f"{run}: ranks that received an item of a wrong split"
-    yield from create_violations(ViolationKind.SPLIT_OWNER, description, sorted(wrong_ranks))
+    wrong_ranks = sorted(rank for rank in run.logs if _has_wrong_items(run, rank))
+    description = f"{run}: ranks with an item of a wrong split, or out of order"
+    yield from create_violations(ViolationKind.SPLIT_OWNER, description, wrong_ranks)
+    # Logs without slots come from releases in which no item moved.
     if wrong_ranks or not any(len(log.entries.slots) for log in run.logs.values()):
         return
-    steps = run.steps[: run.complete_step_count]
+    steps, batches = run.steps[: run.complete_step_count], [g.batches for g in run.logs.values()]
     if not run.settings.balance:
-        counts = np.array([log.batches.row_count[: len(steps)] for log in run.logs.values()])
-        is_uneven = np.ptp(counts.astype(np.int64), axis=0) > 1
-        steps = steps[is_uneven | np.isin(steps, np.concatenate(moved_steps))]
+        counts = np.array([columns.row_count[: len(steps)] for columns in batches], np.int64)
+        is_assigned = np.any([columns.is_assigned[: len(steps)] for columns in batches], axis=0)
+        steps = steps[is_assigned | (np.ptp(counts, axis=0) > 1)]
     wrong_steps = [int(e[0, _STEP]) for e in _iterate_steps(run, steps) if not _is_right(run, e)]
     description = f"{run}: steps that break the assignment of items to ranks"
     yield from create_violations(ViolationKind.ASSIGNMENT, description, wrong_steps)
+
+
+def _has_wrong_items(run: LoggedRun, rank: int) -> bool:
+    """Check what a rank's own log shows, also in steps that other ranks have not logged."""
+    log = run.logs[rank]
+    split_ids, slots = log.entries.split_ids.astype(np.int64), log.entries.slots.astype(np.int64)
+    may_move = log.batches.is_assigned.astype(bool).repeat(np.diff(log.entry_offsets))
+    if (get_owner(split_ids, run.world_size) != rank)[~may_move].any():
+        return True
+    is_in_order = run.settings.balance or (np.diff(slots) >= 0).all()
+    return bool(len(slots)) and not (is_in_order and (slots % run.split_count == split_ids).all())
 
 
 def _iterate_steps(run: LoggedRun, steps: Column) -> Iterator[Column]:

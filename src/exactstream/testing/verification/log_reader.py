@@ -40,6 +40,7 @@ class BatchColumns(NamedTuple):
     padding_token_count: Column
     time: Column
     wait_seconds: Column
+    is_assigned: Column
     global_slot_count: Column
 
     def count_slots(self) -> Column:
