@@ -3,17 +3,20 @@
 import random
 import socket
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from itertools import islice
 
 import pytest
 
-from exactstream import BalanceOptions
+from exactstream import BalanceOptions, Loader
 from exactstream.coordination.transport.network import NetworkThread
 from exactstream.errors import CoordinationError
 from exactstream.exchange import exchange, items, peers
+from exactstream.exchange.messages import StepDemand
+from exactstream.exchange.planner import ExchangePlanner
 from tests.support.balanced_jobs import check_steps, get_row_length, read_reference_steps
-from tests.support.loader_jobs import run_ranks, start_ranks
+from tests.support.loader_jobs import create_corpus, run_ranks, start_ranks
 
 
 class FaultyProxy:
@@ -166,3 +169,27 @@ def test_workers_listen_on_the_configured_ports(arguments, monkeypatch):
         run_and_check(arguments)
     assert len(set(ports)) == 4
     assert all(first_port <= port < first_port + 256 for port in ports)
+
+
+def test_reader_may_join_after_the_others_wait_for_its_items(arguments, monkeypatch):
+    """A `read_only` run starts before all workers have joined."""
+    arguments |= {"read_only": True, "world_size": 2}
+    handle_message, has_demand = ExchangePlanner.handle_message, threading.Event()
+
+    def record_demand(planner, worker, message):
+        handle_message(planner, worker, message)
+        if isinstance(message, StepDemand):
+            has_demand.set()
+
+    def read_batches(rank):
+        assert not rank or has_demand.wait(60)
+        with Loader(**arguments, rank=rank) as loader:
+            return list(loader)
+
+    monkeypatch.setattr(ExchangePlanner, "handle_message", record_demand)
+    arguments["index_location"] = create_corpus(
+        arguments["checkpoint_location"].parent, 200, create_row=lambda _: {"length": 1}
+    )
+    with ThreadPoolExecutor(2) as executor:
+        batches = list(executor.map(read_batches, range(2)))
+    check_steps(batches, read_reference_steps(arguments | {"world_size": 1}))

@@ -379,6 +379,8 @@ class Coordinator:
             self._start.add_member(member)
         member.channel.resend_messages()
         self._stop_collector.query_worker(member.worker)
+        if self._exchange:
+            self._exchange.add_worker(member.worker)
         if self.error:
             member.channel.send_unnumbered(Abort(self.error, self._is_committing))
         elif member.has_exited:
@@ -448,6 +450,8 @@ class Coordinator:
             settings.replica_count,
             send_message,
         )
+        for worker in self.membership.members:
+            self._exchange.add_worker(worker)
         self._departures = Departures(
             settings,
             self.membership,

@@ -54,13 +54,23 @@ class ExchangePlanner:
         self._receipt_step_counts = Counter({0: worker_count})
         self._planned_step_count = 0
         self._demanded_step = -1
-        self._announced_stop_step = math.inf
+        self._plan_end: PlanEnd | None = None
+        self._joined_workers: set[int] = set()  # A `read_only` run starts without waiting for all.
         self._open_relays: set[tuple[int, int, int]] = set()  # Owner, consumer and request ID.
 
     @property
     def released_step(self) -> float:
         """No worker will ask for an item of an earlier step."""
         return min(self._receipt_step_counts, default=math.inf)
+
+    def add_worker(self, worker: int) -> None:
+        """Call this for each worker that has joined, before or after the run's start."""
+        if worker not in self._joined_workers:
+            self._joined_workers.add(worker)
+            if self._demanded_step >= 0:
+                self._send_message(worker, StepDemand(self._demanded_step))
+            if self._plan_end:
+                self._send_message(worker, self._plan_end)
 
     def handle_message(self, worker: int, message: ExchangeRequest) -> None:
         if isinstance(message, ItemReport):
@@ -73,8 +83,8 @@ class ExchangePlanner:
         elif isinstance(message, StepDemand):
             if message.step > self._demanded_step:
                 self._demanded_step = message.step
-                for other, stop_step in enumerate(self._report_stop_steps):
-                    if stop_step <= message.step:
+                for other in self._joined_workers:
+                    if self._report_stop_steps[other] <= message.step:
                         self._send_message(other, message)
         else:
             if isinstance(message, RelayedRequest):
@@ -106,12 +116,12 @@ class ExchangePlanner:
             self._send_message(consumer, reply)
         if departed and self._reports:
             stop_step = min(self._report_stop_steps[worker] for worker in departed)
-            if stop_step <= max(self._reports) and stop_step < self._announced_stop_step:
-                self._announced_stop_step = stop_step
+            is_new = not self._plan_end or stop_step < self._plan_end.stop_step
+            if is_new and stop_step <= max(self._reports):
                 workers = [w for w in sorted(departed) if self._report_stop_steps[w] == stop_step]
-                message = PlanEnd(stop_step, describe_departure(workers))
-                for worker in range(self._worker_count):
-                    self._send_message(worker, message)
+                self._plan_end = PlanEnd(stop_step, describe_departure(workers))
+                for worker in self._joined_workers:
+                    self._send_message(worker, self._plan_end)
 
     def _add_report(self, worker: int, report: ItemReport) -> None:
         self._addresses[worker] = report.address
