@@ -1,6 +1,6 @@
 """Turns packed sequences into the inputs of a causal language model."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from importlib import import_module
 from typing import Any, Literal
@@ -83,7 +83,7 @@ class PackedCollator:
             sizes = [min(size, count) for count in range(padding_count, 0, -size)]
             sequences = [*sequences, *map(PackedSequence.create_padding, sizes)]
             lengths += sizes
-        arrays, is_start = _concatenate_sequences(sequences)
+        arrays, is_start = concatenate_sequences(sequences)
         arrays["labels"][is_start] = IGNORED_LABEL
         if self.shift_labels:
             arrays["labels"] = np.roll(arrays["labels"], -1)
@@ -104,16 +104,6 @@ class PackedCollator:
             scalars = {"max_length_q": max_length, "max_length_k": max_length, "use_cache": False}
         convert = import_module("torch").from_numpy if self.return_tensors == "pt" else np.asarray
         return {name: convert(array) for name, array in arrays.items()} | scalars
-
-
-def stack_sequences(
-    sequences: Sequence[PackedSequence],
-) -> tuple[dict[str, NDArray[Any]], NDArray[np.bool_]]:
-    """Return the fields with `input_ids` and unshifted `labels`, and the mask of segment starts."""
-    _check_sequences(sequences)
-    arrays, is_start = _concatenate_sequences(sequences)
-    shape = _get_stacked_shape(sequences)
-    return {name: array.reshape(shape) for name, array in arrays.items()}, is_start.reshape(shape)
 
 
 def count_targets(sequence: PackedSequence) -> tuple[int, int]:
@@ -143,10 +133,10 @@ def _check_sequences(sequences: Sequence[PackedSequence]) -> None:
         )
 
 
-def _concatenate_sequences(
+def concatenate_sequences(
     sequences: Sequence[PackedSequence],
 ) -> tuple[dict[str, NDArray[Any]], NDArray[np.bool_]]:
-    """Like `stack_sequences`, but with one dimension."""
+    """Return the fields with `input_ids` and unshifted `labels`, and the mask of segment starts."""
     arrays = _concatenate_fields(sequences)
     token_ids = [sequence.token_ids for sequence in sequences]
     arrays["input_ids"] = np.concatenate(token_ids, dtype=np.int64, casting="unsafe")
@@ -176,11 +166,6 @@ def get_next_label(sequence: PackedSequence) -> int:
     if sequence.next_token_id is None or not sequence.next_fields.get("loss_mask", 1):
         return IGNORED_LABEL
     return int(sequence.next_fields.get(LABELS_FIELD, sequence.next_token_id))
-
-
-def shift_left(values: NDArray[Any], last_column: Iterable[Any]) -> NDArray[Any]:
-    """Return `values` without its first column, and with `last_column` appended."""
-    return np.column_stack([values[:, 1:], list(last_column)])
 
 
 def compute_positions(is_start: NDArray[np.bool_]) -> NDArray[np.int64]:

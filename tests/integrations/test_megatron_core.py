@@ -1,6 +1,8 @@
 """The batches of `MegatronLoader`, compared with those of Megatron Core's `GPTDataset`."""
 
+from collections import Counter
 from functools import partial
+from itertools import pairwise
 
 import numpy as np
 import pytest
@@ -14,7 +16,8 @@ from megatron.core.datasets.utils import Split
 from megatron.core.tokenizers.text.libraries import NullTokenizer
 from torch import distributed
 
-from exactstream import Loader, PackingOptions
+from exactstream import BalanceOptions, Loader, PackingOptions
+from exactstream.errors import ConfigurationError
 from exactstream.integrations.megatron import MegatronLoader, SampleOptions
 from tests.integrations.megatron_corpus import (
     EOD_TOKEN_ID,
@@ -127,3 +130,89 @@ def test_only_responses_are_targets(
         expected += [(10, first, 1), (first, first, 1)]
         expected += [(12, second, weight), (second, EOD_TOKEN_ID, weight)]
     assert sorted(zip(*columns, strict=True)) == sorted(expected)
+
+
+FRAGMENTS = BalanceOptions(unit="fragment", max_microbatch_tokens=12)
+DENSE_MASK = SampleOptions(
+    create_attention_mask=True, reset_attention_mask=True, reset_position_ids=True
+)
+
+
+def open_loader(index_location, balance, global_batch_size=6, **arguments):
+    create_loader = partial(
+        Loader,
+        index_location,
+        global_batch_size=global_batch_size,
+        transform=partial(tokenize_conversation, "loss_mask"),
+        packing=PackingOptions(5, EOD_TOKEN_ID),
+        balance=balance,
+    )
+    return MegatronLoader(create_loader, microbatch_size=2, state=None, **arguments)
+
+
+def count_targets(batch):
+    """Count each `(label, weight, position, visible tokens)`."""
+    targets = Counter()
+    for sample, index in batch["loss_mask"].nonzero().tolist():
+        tokens = batch["tokens"][sample]
+        if "cu_seqlens" in batch:
+            segments = pairwise(batch["cu_seqlens"][sample].tolist())
+            context = tokens[next(start for start, stop in segments if index < stop) : index + 1]
+        else:
+            context = tokens[~batch["attention_mask"][sample, 0, index]]
+        values = (
+            batch[name][sample, index].item() for name in ("labels", "loss_mask", "position_ids")
+        )
+        targets[*values, *context.tolist()] += 1
+    return targets
+
+
+@pytest.mark.parametrize("arguments", [{"masks_documents": True}, {"sample_options": DENSE_MASK}])
+def test_fragments_have_the_targets_of_their_sequences(tmp_path, arguments):
+    def read_steps(balance, shape):
+        steps = []
+        with open_loader(index_location, balance, **arguments) as loader:
+            iterator = loader.create_iterator()
+            while microbatch_count := iterator.start_step():
+                batches = [next(iterator) for _ in range(microbatch_count)]
+                assert {batch["tokens"].shape for batch in batches} == {shape}
+                steps.append(sum(map(count_targets, batches), Counter()))
+        return steps
+
+    index_location = create_corpus(tmp_path, 40)
+    expected = read_steps(None, (2, 5))
+    assert len(expected) > 5 and all(expected)
+    assert read_steps(FRAGMENTS, (2, 12)) == expected
+
+
+@pytest.mark.parametrize(
+    ("balance", "arguments", "message"),
+    [
+        (FRAGMENTS, {}, "needs separate documents"),
+        (
+            FRAGMENTS,
+            {"masks_documents": True, "sample_options": SampleOptions(eod_mask_loss=False)},
+            "pass --eod-mask-loss",
+        ),
+        (BalanceOptions(unit="fragment"), {"masks_documents": True}, "needs max_microbatch_tokens"),
+        (BalanceOptions(unit="row"), {}, "Use BalanceOptions"),
+        (BalanceOptions(max_microbatch_tokens=5), {}, "10 tokens, which exceeds"),
+        (None, {"global_batch_size": 5}, r"use ElasticBatchSize\(target, multiple_of=2"),
+    ],
+)
+def test_batches_without_the_shape_or_masks_of_the_trainer_are_refused(
+    tmp_path, balance, arguments, message
+):
+    index_location = create_corpus(tmp_path, 13)
+    with (
+        pytest.raises(ConfigurationError, match=message),
+        open_loader(index_location, balance, **arguments) as loader,
+    ):
+        next(loader.create_iterator())
+
+
+def test_step_cannot_start_inside_another(tmp_path):
+    with open_loader(create_corpus(tmp_path, 13), None) as loader:
+        next(iterator := loader.create_iterator())
+        with pytest.raises(ConfigurationError, match="2 microbatches of the last one unread"):
+            iterator.start_step()

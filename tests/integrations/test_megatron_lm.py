@@ -4,6 +4,7 @@ These tests need a checkout of Megatron-LM on `PYTHONPATH`. See CONTRIBUTING.md.
 """
 
 import shutil
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from importlib.util import find_spec
@@ -21,15 +22,22 @@ from tests.integrations.token_counts import megatron_job
 from megatron.core.datasets.gpt_dataset import GPTDataset
 from megatron.core.datasets.indexed_dataset import IndexedDataset
 from megatron.core.datasets.utils import Split
+from megatron.core.optimizer_param_scheduler import OptimizerParamScheduler
 from megatron.core.rerun_state_machine import RerunStateMachine
 from megatron.training import checkpointing
 from megatron.training.argument_utils import gpt_data_config_from_args
 from megatron.training.config import DataloaderConfig
 from megatron.training.global_vars import get_run_config
 
-from exactstream import LoaderOptions, list_checkpoints, roll_back_to_checkpoint
+from exactstream import (
+    BalanceOptions,
+    ElasticBatchSize,
+    LoaderOptions,
+    list_checkpoints,
+    roll_back_to_checkpoint,
+)
 from exactstream.integrations import megatron
-from exactstream.integrations.megatron_flags import convert_flags
+from exactstream.integrations.megatron_flags import check_fragment_flags, convert_flags
 from exactstream.integrations.megatron_training import DatasetProvider
 from tests.integrations.jobs import WORKER_ENVIRONMENT
 from tests.integrations.megatron_corpus import (
@@ -338,10 +346,8 @@ def test_middle_pipeline_stage_skips_iterations(run_job):
     assert_trained_once(records, 20 * GLOBAL_BATCH_SIZE)
 
 
-def test_batch_size_schedule_counts_skipped_steps(run_job, tmp_path, monkeypatch):
+def test_batch_size_schedule_counts_skipped_steps(run_job, tmp_path):
     """The size changes at the loader's step 6, which is then Megatron's iteration 4."""
-    arguments = megatron_job._ARGUMENTS.replace(f"--global-batch-size {GLOBAL_BATCH_SIZE}", "")
-    monkeypatch.setattr(megatron_job, "_ARGUMENTS", arguments)
     flags = f"--step-batch-size-schedule=0:4,{6 * 4 * SEQUENCE_LENGTH}:12 --eval-iters=0"
     run_job = partial(
         run_job, train_with_loader_arguments, step_count=7, global_batch_size={0: 4, 6: 12}
@@ -350,6 +356,92 @@ def test_batch_size_schedule_counts_skipped_steps(run_job, tmp_path, monkeypatch
     call_in_child(roll_back_to_first_checkpoint, tmp_path / "data", range(3, 5))
     assert run_job(flags) == {"steps": [2, 3]}  # Megatron exits at each change.
     assert_trained_once(run_job(flags), 4 * 4 + 3 * 12)
+
+
+RESET_FLAGS = "--reset-position-ids --reset-attention-mask --eod-mask-loss"
+FRAGMENTS = {"balance": BalanceOptions(unit="fragment", max_microbatch_tokens=SEQUENCE_LENGTH)}
+ELASTIC = {"global_batch_size": ElasticBatchSize(GLOBAL_BATCH_SIZE, MICROBATCH_SIZE)}
+
+
+def train_on_samples(launch, flags, loader_arguments, sample_count=None, stage_count=1):
+    """Append the consumed samples and those of the learning rate's schedule to the result."""
+    launch.loader_arguments, schedulers = loader_arguments, []
+    step_scheduler = OptimizerParamScheduler.step
+    OptimizerParamScheduler.step = lambda scheduler, increment: (
+        schedulers.append(scheduler),
+        step_scheduler(scheduler, increment),
+    )
+    with suppress(SystemExit):
+        counts = megatron_job.train_model(launch, 4, stage_count, flags, sample_count=sample_count)
+        consumed_count = megatron_job.get_train_state().consumed_train_samples
+        return np.append(counts, [consumed_count, schedulers[-1].num_steps])
+    return np.zeros(0)
+
+
+def test_samples_follow_an_elastic_batch_size(run_job):
+    """The sizes are 16 at four ranks, and 10 at five."""
+    run_job = partial(run_job, train_on_samples, loader_arguments=ELASTIC, sample_count=72)
+    run_job("--exit-interval=2", 4)
+    records = run_job("", 5)
+    assert records["steps"] == [2, 3, 4, 5]
+    assert records["counts"][0][-2:] == [72, 72]
+    assert_trained_once(records, 72)
+
+
+def test_samples_follow_a_schedule_of_elastic_batch_sizes(run_job):
+    sizes = {"global_batch_size": {0: ElasticBatchSize(3, 2), 3: ElasticBatchSize(11, 2)}}
+    run_job = partial(
+        run_job, train_on_samples, "--eval-iters=0", loader_arguments=sizes, sample_count=36
+    )
+    assert run_job()["steps"] == [0, 1, 2]  # Megatron exits at each change.
+    records = run_job()
+    assert records["counts"][0][-2:] == [36, 36]
+    assert_trained_once(records, 36)
+
+
+@pytest.mark.parametrize(("process_count", "stage_count"), [(4, 1), (3, 3)])
+def test_samples_exclude_the_padding_of_fragments(run_job, process_count, stage_count):
+    flags = f"{RESET_FLAGS} --num-layers=3 --iterations-to-skip 2"
+    arguments = {"loader_arguments": FRAGMENTS, "sample_count": 48, "stage_count": stage_count}
+    records = run_job(train_on_samples, flags, process_count, **arguments)
+    assert [counts[-2:] for counts in records["counts"]] == [[48, 36]] * process_count
+    token_counts = max(counts[1:VOCABULARY_SIZE] for counts in records["counts"])
+    assert sum(token_counts) == token_counts.count(1) == 36 * SEQUENCE_LENGTH
+
+
+@pytest.mark.parametrize(
+    ("loader_arguments", "flags", "message"),
+    [
+        (ELASTIC, "", "Use --train-samples"),
+        (ELASTIC, "--step-batch-size-schedule=0:12", "Omit --step-batch-size-schedule"),
+        (FRAGMENTS, "", "pass --eod-mask-loss and --dataloader-inter-document-masking"),
+        (FRAGMENTS, f"{RESET_FLAGS} --seq-length=4", "max_microbatch_tokens mismatch"),
+        (FRAGMENTS, f"{RESET_FLAGS} --global-batch-size=6", "Use --train-samples"),
+    ],
+)
+def test_arguments_that_cannot_follow_the_loader_are_refused(
+    run_job, loader_arguments, flags, message
+):
+    (error,) = run_job(train_on_samples, flags, loader_arguments=loader_arguments)["errors"]
+    assert error.startswith("ConfigurationError") and message in error
+
+
+@pytest.mark.parametrize(
+    ("name", "value", "message"),
+    [
+        ("transformer_impl", "transformer_engine", "--dataloader-inter-document-masking"),
+        ("masked_softmax_fusion", True, "--no-masked-softmax-fusion"),
+        ("calculate_per_token_loss", False, "--calculate-per-token-loss"),
+        ("cuda_graph_impl", "local", "--cuda-graph-impl none"),
+    ],
+)
+def test_fragments_are_refused_with_another_attention_or_loss(run_job, name, value, message):
+    def check_without_model(launch, flags):
+        arguments = megatron_job.parse_flags(flags)
+        assert name in vars(arguments)
+        check_fragment_flags(vars(arguments) | {name: value}, gpt_data_config_from_args(arguments))
+
+    assert message in run_job(check_without_model, RESET_FLAGS)["errors"][0]
 
 
 def test_resume_with_the_arguments_of_the_checkpoint(run_job):

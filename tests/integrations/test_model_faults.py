@@ -78,6 +78,8 @@ def test_asynchronous_deepspeed_save_is_complete(run_case):
         "end_of_data",
         "end_of_data_inside_a_step",
         "end_of_data_after_only_padding",
+        "end_of_data_without_checkpoints",
+        "step_of_only_padding",
     ],
 )
 def test_torchtitan_settings(run_case, case):

@@ -6,7 +6,7 @@ torchtitan is not in the dev extra. CONTRIBUTING.md says how to install it.
 from collections import Counter
 from contextlib import closing
 from functools import partial
-from itertools import pairwise
+from itertools import islice, pairwise
 from types import SimpleNamespace
 
 import pytest
@@ -18,9 +18,15 @@ from torchtitan.components.data.loader import GrainDataLoader
 from torchtitan.components.data.packing import FirstFitPackingConfig
 from torchtitan.components.data.sources import IndexedJsonlSource
 from torchtitan.components.data.text_datasets import TextProcessor
+from torchtitan.config import TrainingConfig
+from torchtitan.config.parallelism import ParallelismConfig
+from torchtitan.models.common.attention import InnerAttention
 from torchtitan.models.common.attention.attention import create_varlen_metadata_for_document
+from torchtitan.models.llama3 import build_model_config
+from torchtitan.trainer import Trainer
 
-from exactstream import Loader, PackingOptions
+from exactstream import BalanceOptions, ElasticBatchSize, Loader, PackingOptions
+from exactstream.errors import ConfigurationError
 from exactstream.integrations.torchtitan import TorchtitanLoader
 from tests.support.loader_jobs import create_corpus
 
@@ -56,12 +62,17 @@ def read_microbatches(config):
         return list(loader)
 
 
-def read_adapter(
+def read_adapter(directory, *arguments, **settings):
+    return read_microbatches(create_config(directory, *arguments, **settings))
+
+
+def create_config(
     directory,
     transform=tokenize_row,
     split_documents=False,
     global_batch_size=8,
     sequence_length=SEQUENCE_LENGTH,
+    balance=None,
     **settings,
 ):
     create_loader = partial(
@@ -69,9 +80,10 @@ def read_adapter(
         create_corpus(directory, ROW_COUNT, create_row=create_row),
         global_batch_size=global_batch_size,
         transform=transform,
+        balance=balance,
         packing=PackingOptions(sequence_length, None, split_documents=split_documents),
     )
-    return read_microbatches(TorchtitanLoader.Config(create_loader=create_loader, **settings))
+    return TorchtitanLoader.Config(create_loader=create_loader, **settings)
 
 
 def read_grain(directory, **settings):
@@ -184,16 +196,87 @@ def test_arguments_are_checked_only_against_the_loaded_state(tmp_path):
         assert next(loader).input.tolist() == steps[1][0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the trainer's step size is unknown")
-def test_job_without_checkpoints_completes_its_last_step(tmp_path):
-    microbatches = read_adapter(tmp_path)
-    # With three loader steps in each of its own, torchtitan cancels a step that has fewer than 12.
-    trained = microbatches[: len(microbatches) // 12 * 12]
-    assert count_targets(trained) == count_targets(microbatches)
+FRAGMENTS = BalanceOptions(unit="fragment", max_microbatch_tokens=2 * SEQUENCE_LENGTH)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the whole loader step is padded")
-def test_trainer_step_smaller_than_a_loader_step_has_targets(tmp_path):
-    microbatches = read_adapter(tmp_path, global_batch_size=128)
-    # With two trainer steps in each loader step, torchtitan takes 32 microbatches for one.
-    assert all(count_targets(microbatches[i : i + 32]) for i in range(0, len(microbatches), 32))
+@pytest.mark.parametrize("max_num_documents", [None, 16])
+@pytest.mark.parametrize("sequence_length", [5, SEQUENCE_LENGTH])
+def test_fragments_have_the_targets_of_their_sequences(
+    tmp_path, sequence_length, max_num_documents
+):
+    settings = {"split_documents": True, "sequence_length": sequence_length, "global_batch_size": 7}
+    actual = read_adapter(tmp_path / "actual", balance=FRAGMENTS, **settings)
+    with create_config(tmp_path / "expected", **settings).create_loader() as loader:
+        sequences = [sequence for batch in loader for sequence in batch.rows]
+    expected = Counter()
+    for sequence in sequences:
+        for start, stop in pairwise(sequence.document_boundaries):
+            tokens = sequence.token_ids[start:stop].tolist()
+            if stop == sequence_length and sequence.next_token_id:
+                tokens.append(sequence.next_token_id)
+            expected.update((tokens[i], i - 1, *tokens[:i]) for i in range(1, len(tokens)))
+    assert count_targets(actual, max_num_documents) == expected
+    assert sum(batch.loss_token_counts for batch in actual) == expected.total()
+    assert {len(batch.input) for batch in actual} == {2 * SEQUENCE_LENGTH}
+    assert max(batch.positions.max() for batch in actual) < SEQUENCE_LENGTH
+
+
+@pytest.mark.parametrize(
+    ("balance", "message"),
+    [
+        (BalanceOptions(unit="row"), "Use BalanceOptions"),
+        (BalanceOptions(unit="fragment"), "needs max_microbatch_tokens"),
+        (BalanceOptions(unit="fragment", max_microbatch_tokens=33), "=33 must be at most"),
+        (BalanceOptions(max_microbatch_tokens=16), "32 tokens, which exceeds"),
+    ],
+)
+def test_balance_without_the_shape_of_the_trainer_is_refused(tmp_path, balance, message):
+    with pytest.raises(ConfigurationError, match=message):
+        read_adapter(tmp_path, balance=balance)
+
+
+def run_step(config, *, attention=None, has_graph=False, group_size=1, **training_settings):
+    """Return the microbatches of one step of a stand-in with the attributes of `Trainer`."""
+    model = build_model_config(
+        "debugmodel", seq_len=SEQUENCE_LENGTH, attn_backend="flex", parallelism=ParallelismConfig()
+    )
+    if attention:
+        model.layers[1].attention.inner_attention = attention
+    microbatches = []
+    trainer = SimpleNamespace(
+        config=SimpleNamespace(model=model, training=TrainingConfig(**training_settings)),
+        engine=SimpleNamespace(_forward_backward_accelerator_graph_enabled=has_graph),
+        num_pp_microbatches=group_size,
+        train_step=lambda iterator: microbatches.extend(
+            islice(iterator, trainer.gradient_accumulation_steps * group_size)
+        ),
+    )
+    with closing(build_data_loader(config)) as loader:
+        Trainer.microbatch_generator(trainer, loader)
+        trainer.train_step(loader)
+    return microbatches
+
+
+def test_padding_completes_a_group_of_pipeline_microbatches(tmp_path):
+    microbatches = run_step(create_config(tmp_path), group_size=3)
+    assert [batch.padding_mask.all() for batch in microbatches] == [False] * 4 + [True] * 2
+
+
+@pytest.mark.parametrize(
+    ("settings", "message"),
+    [
+        ({"attention": InnerAttention.Config()}, "layers.1.attention.inner_attention builds no"),
+        ({"has_graph": True}, "Set training.accelerator_graph_per_microbatch_group"),
+        ({"num_tokens_per_train_step": 64}, "leave it at -1"),
+    ],
+)
+def test_trainer_that_cannot_take_fragments_is_refused(tmp_path, settings, message):
+    with pytest.raises(ConfigurationError, match=message):
+        run_step(create_config(tmp_path, balance=FRAGMENTS), **settings)
+
+
+def test_elastic_batch_size_refuses_another_step_size(tmp_path):
+    config = create_config(tmp_path, global_batch_size=ElasticBatchSize(7, multiple_of=2))
+    assert len(run_step(config, num_tokens_per_train_step=8 * SEQUENCE_LENGTH)) == 4
+    with pytest.raises(ConfigurationError, match="leave it at -1"):
+        run_step(config, num_tokens_per_train_step=4 * SEQUENCE_LENGTH)

@@ -1,4 +1,4 @@
-"""Divides steps for trainers that take a fixed number of equally large microbatches."""
+"""Divides steps for trainers whose microbatches all have one shape."""
 
 from collections.abc import Mapping
 from typing import Any
@@ -11,8 +11,9 @@ from exactstream.errors import ConfigurationError
 from exactstream.loader import Loader
 from exactstream.order.packing import PackedSequence
 from exactstream.order.state import PackingSettings
-from exactstream.order.token_fields import IGNORED_LABEL, LABELS_FIELD, SequenceFields
+from exactstream.order.token_fields import IGNORED_LABEL, LABELS_FIELD
 
+# The items of each microbatch fill the rows of its tensors: sequences, or fragments and padding.
 Microbatches = list[list[PackedSequence]]
 
 
@@ -23,6 +24,32 @@ def get_packing(loader: Loader) -> PackingSettings:
     return packing
 
 
+def has_fragments(loader: Loader) -> bool:
+    return (balance := loader._resources.balance) is not None and balance.unit == "fragment"
+
+
+def get_sample_length(loader: Loader) -> int:
+    """Return the most tokens of one row of a microbatch's tensors.
+
+    Raises:
+        ConfigurationError: The loader does not pack, or its `balance` gives no fixed shape.
+    """
+    length, balance = get_packing(loader).sequence_length, loader._resources.balance
+    if balance and balance.unit == "row":
+        raise ConfigurationError(
+            "this trainer pads all ranks to equally many sequences, so unit='row' would only add "
+            "padding. Use BalanceOptions(unit=None), which balances by cost with equal counts"
+        )
+    if not (balance and balance.unit):
+        return length
+    if not balance.max_microbatch_tokens:
+        raise ConfigurationError(
+            "this trainer has fixed shapes, so unit='fragment' needs max_microbatch_tokens: "
+            "num_tokens_per_microbatch_per_dp_rank in torchtitan, or --seq-length in Megatron"
+        )
+    return balance.max_microbatch_tokens
+
+
 def check_position(loader: Loader, position: Mapping[str, object]) -> None:
     """Raise `ConfigurationError` unless the caller's `create_loader` has passed `position` on."""
     if any(getattr(loader, name) != value for name, value in position.items()):
@@ -30,73 +57,88 @@ def check_position(loader: Loader, position: Mapping[str, object]) -> None:
 
 
 class MicrobatchReader:
-    """Reads a loader's steps. An epoch's short last step is filled up with sequences of padding.
+    """Reads a loader's steps, and pads each to equally many full microbatches on all ranks.
 
     Args:
+        microbatch_size, sample_length: The shape of a microbatch. With fragments, each of the
+            loader's microbatches is one sample.
         gathers_fields: Whether every process reads each step, so that one without rows can get
             the fields of its padding from the others.
 
     Attributes:
         batch, previous_batch: The last two steps that were read.
         padding_count: The last microbatches of `batch` in which no rank has a row.
+
+    Raises:
+        ConfigurationError: A microbatch of whole sequences exceeds `max_microbatch_tokens`.
     """
 
-    def __init__(self, loader: Loader, microbatch_size: int, *, gathers_fields: bool = False):
+    def __init__(
+        self,
+        loader: Loader,
+        microbatch_size: int,
+        sample_length: int,
+        *,
+        gathers_fields: bool = False,
+    ) -> None:
         self.batch: Batch | None = None
         self.previous_batch: Batch | None = None
         self.padding_count = 0
         self._loader = loader
         self._microbatch_size = microbatch_size
+        self._sample_length = sample_length
         self._gathers_fields = gathers_fields
-        self._fields: SequenceFields = {}  # Of the last sequence with rows.
+        self._dtypes: dict[str, Any] = {}  # Of the fields of the last step with rows.
+        balance, token_count = loader._resources.balance, microbatch_size * sample_length
+        limit = balance.max_microbatch_tokens if balance and not balance.unit else None
+        if limit and limit < token_count:
+            raise ConfigurationError(
+                f"the trainer's microbatches have {token_count} tokens, which exceeds "
+                f"max_microbatch_tokens={limit}. Omit that option, or use smaller microbatches"
+            )
 
     def read_microbatches(self) -> Microbatches:
-        """Return this rank's next step, or an empty list at the end of the data.
-
-        Raises:
-            ConfigurationError: The ranks would get different numbers of sequences.
-        """
+        """Return this rank's next step, or an empty list at the end of the data."""
         loader, size = self._loader, self._microbatch_size
-        packing, batch_size = get_packing(loader), loader.global_batch_size
-        if batch_size % (loader.world_size * size):
-            raise ConfigurationError(
-                f"global_batch_size={batch_size} must be a multiple of the data-parallel size "
-                f"({loader.world_size}) times the sequences of a microbatch ({size})"
-            )
-        if loader.split_count % loader.world_size:
-            raise ConfigurationError(
-                f"equal batches need a data-parallel size that divides split_count="
-                f"{loader.split_count}, got {loader.world_size}"
-            )
+        batch_size = loader.global_batch_size
         if (batch := next(loader, None)) is None:
             return []
         self.previous_batch, self.batch = self.batch, batch
-        row_count = batch_size // loader.world_size
-        if batch.max_rank_row_count > row_count:
-            raise ConfigurationError(
-                f"step {batch.step} gives a rank {batch.max_rank_row_count} sequences, but the "
-                f"trainer takes {row_count}. A job that exactstream 0.1 started keeps its uneven "
-                "batches"
-            )
-        self.padding_count = (row_count - batch.max_rank_row_count) // size
-        rows = batch.rows
-        self._fields = rows[0].fields if rows else self._fields
-        if batch.global_row_count < batch_size:
-            rows = rows + [self._create_padding(packing)] * (row_count - len(rows))
-        return [rows[start : start + size] for start in range(0, row_count, size)]
+        self._update_dtypes(batch)
+        if has_fragments(loader):
+            samples = [microbatch.rows for microbatch in batch.iterate_microbatches()]
+            count = used_count = -(-len(samples) // size)
+        else:
+            samples = [[row] for row in batch.rows]
+            used_count = -(-batch.max_rank_row_count // size)
+            count = max(used_count, -(-batch_size // (loader.world_size * size)))
+        self.padding_count = count - used_count
+        return [self._pad_samples(samples[i * size : (i + 1) * size]) for i in range(count)]
 
     def create_padding_microbatch(self) -> list[PackedSequence]:
-        """With `gathers_fields`, every process must call this."""
-        return [self._create_padding(get_packing(self._loader))] * self._microbatch_size
+        return self._pad_samples([])
 
-    def _create_padding(self, packing: PackingSettings) -> PackedSequence:
-        dtypes: list[Any] = [{name: values.dtype for name, values in self._fields.items()}]
-        if self._gathers_fields:
-            dtypes *= distributed.get_world_size()
-            distributed.all_gather_object(dtypes, dtypes[0])
-        length = packing.sequence_length
+    def _update_dtypes(self, batch: Batch) -> None:
+        if batch.rows:
+            self._dtypes = {name: values.dtype for name, values in batch.rows[0].fields.items()}
+        has_empty_rank = batch.global_row_count < self._loader.world_size
+        if self._gathers_fields and has_empty_rank and not self.previous_batch:
+            dtypes = [self._dtypes] * distributed.get_world_size()
+            distributed.all_gather_object(dtypes, self._dtypes)
+            self._dtypes = max(dtypes, key=len)
+
+    def _pad_samples(self, samples: list[list[PackedSequence]]) -> list[PackedSequence]:
+        items = []
+        for sample in samples + [[]] * (self._microbatch_size - len(samples)):
+            items += sample
+            if length := self._sample_length - sum(len(item.token_ids) for item in sample):
+                items.append(self._create_padding(length))
+        return items
+
+    def _create_padding(self, length: int) -> PackedSequence:
         fields = {
             name: np.full(length, IGNORED_LABEL if name == LABELS_FIELD else 0).astype(dtype)
-            for name, dtype in max(dtypes, key=len).items()
+            for name, dtype in self._dtypes.items()
         }
-        return PackedSequence.create_padding(length, packing.padding_token_id, fields)
+        token_id = get_packing(self._loader).padding_token_id
+        return PackedSequence.create_padding(length, token_id, fields)

@@ -15,6 +15,8 @@ from exactstream.integrations.fixed_microbatches import (
     Microbatches,
     MicrobatchReader,
     check_position,
+    get_sample_length,
+    has_fragments,
 )
 from exactstream.integrations.megatron_samples import SampleOptions, collate_samples
 from exactstream.integrations.pytorch import pin_results
@@ -40,7 +42,8 @@ class MegatronLoader:
     Args:
         create_loader: Passes its keyword arguments, `rank` and `world_size`, to `Loader`.
             `global_batch_size` sequences must be one optimizer step.
-        microbatch_size: The sequences of one forward pass.
+        microbatch_size: The samples of one forward pass. A sample is a sequence, or with
+            `unit="fragment"` fragments that are padded to `max_microbatch_tokens`.
         state: The result of `state_dict` that was saved with the model, or None for a new model.
         allow_older_state: Whether `state` may precede the model that the job has last saved.
         masks_documents: Whether `position_ids` restart with each document, and the batches have
@@ -51,8 +54,8 @@ class MegatronLoader:
         loader: The `Loader`, or None in a process that receives its steps.
 
     Raises:
-        ConfigurationError: The loader has another position, does not pack, or its steps do not
-            divide into equal microbatches on all ranks.
+        ConfigurationError: The loader has another position, does not pack, or has a `balance`
+            that the batches cannot honor.
         CheckpointError: `state` is unknown or expired, a rollback discarded it, or it is None
             although the job has saved a model.
     """
@@ -71,7 +74,12 @@ class MegatronLoader:
         check_integer("microbatch_size", microbatch_size, 1)
         options = sample_options or SampleOptions()
         self._collate = pin_results(
-            partial(collate_samples, options=options, masks_documents=masks_documents)
+            partial(
+                collate_samples,
+                sample_count=microbatch_size,
+                options=options,
+                masks_documents=masks_documents,
+            )
         )
         self._step: Microbatches = []
         self._step_count = 0
@@ -85,11 +93,16 @@ class MegatronLoader:
         )
         self._broadcast = StepBroadcast(rank, is_sender=is_sender)
         self.loader = create_loader(**position) if is_sender else None
-        self._reader = MicrobatchReader(self.loader, microbatch_size) if self.loader else None
+        self._reader: MicrobatchReader | None = None
+        self._microbatch_size = microbatch_size
         self._saved_batch: Batch | None = None  # The last batch that `_state` covers.
         with ExitStack() as cleanup:
             if self.loader:
                 check_position(cleanup.push(self.loader), position)
+                length = get_sample_length(self.loader)
+                self._reader = MicrobatchReader(self.loader, microbatch_size, length)
+                if has_fragments(self.loader):
+                    _check_fragment_support(options, masks_documents)
             resume_loader(
                 self.loader,
                 state,
@@ -139,7 +152,7 @@ class MegatronLoader:
         Raises:
             ConfigurationError: An iterator has read only a part of the current step.
         """
-        if unread_count := max((len(entry.microbatches) for entry in self._iterators), default=0):
+        if unread_count := max((entry.unread_count for entry in self._iterators), default=0):
             raise ConfigurationError(
                 f"the trainer saves with {unread_count} microbatches of a step unread. The "
                 "loader's global_batch_size must equal the trainer's"
@@ -158,7 +171,8 @@ class MegatronLoader:
                 f"{self._step_count}. Create all iterators before the first step"
             )
         if step_count > self._step_count:
-            if self._reader:
+            if self.loader and self._reader:
+                _check_batch_size(self.loader, self._microbatch_size)
                 self._step = self._reader.read_microbatches()
                 self._broadcast.send_step(self._step)
             else:
@@ -182,18 +196,65 @@ class MicrobatchIterator(Iterator[dict[str, torch.Tensor]]):
         # Megatron-LM calls this at each checkpoint.
         self.save_state: Callable[[], dict[str, Any] | None] = source.state_dict
         self._source = source
+        self._has_read_batch = False  # Of the current step.
         self._get_microbatch_count = get_microbatch_count
+
+    @property
+    def unread_count(self) -> int:
+        """The microbatches that the current step has left, or 0 in a process that reads none."""
+        return len(self.microbatches) if self._has_read_batch or self._source.loader else 0
+
+    def start_step(self) -> int:
+        """Return the schedule's `num_microbatches` for the next step, or 0 at the end of the data.
+
+        It is equal in all processes, and each may call this, also one that reads no batches.
+
+        Raises:
+            ConfigurationError: The iterator has read only a part of the current step.
+        """
+        if self.unread_count:
+            raise ConfigurationError(
+                f"the trainer starts a step with {self.unread_count} microbatches of the last "
+                "one unread. Pass the result of start_step as num_microbatches"
+            )
+        self.microbatches = list(self._source._read_step(self.step_count + 1))
+        self.step_count += bool(self.microbatches)
+        self._has_read_batch = False
+        return len(self.microbatches)
 
     def __next__(self) -> dict[str, torch.Tensor]:
         if not self.microbatches:
-            step = self._source._read_step(self.step_count + 1)
-            if not step:
+            if not (step_size := self.start_step()):
                 raise StopIteration
-            if self._get_microbatch_count and (count := self._get_microbatch_count()) != len(step):
+            if self._get_microbatch_count and (count := self._get_microbatch_count()) != step_size:
                 raise ConfigurationError(
-                    f"global_batch_size mismatch: the loader's step has {len(step)} microbatches "
+                    f"global_batch_size mismatch: the loader's step has {step_size} microbatches "
                     f"per rank, the trainer's has {count}"
                 )
-            self.microbatches, self.step_count = list(step), self.step_count + 1
+        self._has_read_batch = True
         batch: dict[str, torch.Tensor] = self._source._collate(self.microbatches.pop(0))
         return batch
+
+
+def _check_batch_size(loader: Loader, microbatch_size: int) -> None:
+    batch_size = loader.global_batch_size
+    if batch_size % (loader.world_size * microbatch_size) and not has_fragments(loader):
+        raise ConfigurationError(
+            f"global_batch_size={batch_size} must be a multiple of the data-parallel size "
+            f"({loader.world_size}) times the sequences of a microbatch ({microbatch_size}). For "
+            f"any size, use ElasticBatchSize(target, multiple_of={microbatch_size})"
+        )
+
+
+def _check_fragment_support(options: SampleOptions, masks_documents: bool) -> None:
+    """Neither the context nor the target of a token may depend on the adjacent fragments."""
+    has_mask = options.create_attention_mask and options.reset_attention_mask
+    if not (
+        options.eod_mask_loss and (masks_documents or (has_mask and options.reset_position_ids))
+    ):
+        raise ConfigurationError(
+            "unit='fragment' needs separate documents: eod_mask_loss, and either masks_documents "
+            "or create_attention_mask, reset_attention_mask and reset_position_ids. In "
+            "Megatron-LM, pass --eod-mask-loss and --dataloader-inter-document-masking. Otherwise "
+            "use BalanceOptions(unit=None)"
+        )

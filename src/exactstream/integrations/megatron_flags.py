@@ -66,6 +66,25 @@ def convert_flags(flags: Mapping[str, Any], data_config: Any) -> SampleOptions:
     )
 
 
+def check_fragment_flags(flags: Mapping[str, Any], data_config: Any) -> None:
+    """Raise `ConfigurationError` if the gradient would depend on which rank has which fragment."""
+    remedy = None
+    is_mask_applied = flags["transformer_impl"] == "local" and not flags["masked_softmax_fusion"]
+    if not (data_config.has_cu_seqlens() or is_mask_applied):
+        remedy = (
+            "--dataloader-inter-document-masking. A dense mask applies only with "
+            "--transformer-impl local and --no-masked-softmax-fusion"
+        )
+    elif not flags["calculate_per_token_loss"]:
+        remedy = "--calculate-per-token-loss, because the microbatches' target counts differ"
+    elif flags.get("cuda_graph_impl", "none") != "none":
+        remedy = "--cuda-graph-impl none, because the number of microbatches varies"
+    if remedy:
+        raise ConfigurationError(
+            f"unit='fragment' needs {remedy}. Otherwise use BalanceOptions(unit=None)"
+        )
+
+
 def _get_token_id(flags: Mapping[str, Any], name: str) -> int | None:
     try:
         return getattr(flags.get("tokenizer"), name, None)

@@ -6,19 +6,19 @@ from dataclasses import replace
 from functools import partial
 from typing import Any, Self
 
-from megatron.core import num_microbatches_calculator
 from megatron.core.num_microbatches_calculator import get_num_microbatches
 from megatron.core.rerun_state_machine import RerunState, get_rerun_state_machine
 from megatron.training import training
-from megatron.training.global_vars import get_args, get_run_config, get_train_state
+from megatron.training.global_vars import get_args, get_run_config
 from torch import distributed
 
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.attributes import override_attribute
-from exactstream.integrations.fixed_microbatches import get_packing
+from exactstream.integrations.fixed_microbatches import get_sample_length, has_fragments
 from exactstream.integrations.megatron import MegatronLoader, MicrobatchIterator
+from exactstream.integrations.megatron_batch_sizes import follow_batch_sizes
 from exactstream.integrations.megatron_checkpoints import MegatronCheckpoints, restore_models
-from exactstream.integrations.megatron_flags import convert_flags
+from exactstream.integrations.megatron_flags import check_fragment_flags, convert_flags
 from exactstream.integrations.trainer_state import run_in_first_process
 from exactstream.loader import Loader
 
@@ -90,6 +90,8 @@ class DatasetProvider(ExitStack[bool | None]):
             source = MegatronLoader(create_loader, sample_options=sample_options, **arguments)
             if loader := self.enter_context(source).loader:
                 _check_sequence_length(loader, flags.get("sequence_length"))
+                if has_fragments(loader):
+                    check_fragment_flags(flags, config.data)
             return source
 
         size = config.train.micro_batch_size
@@ -104,8 +106,8 @@ class DatasetProvider(ExitStack[bool | None]):
         iterator = source.create_iterator(get_num_microbatches)
         iterator.save_state = partial(self._save_state, source)
         self._checkpoints.start_run(source.loader, state, iterator.save_state)
+        self.enter_context(follow_batch_sizes(source.loader, iterator))
         self._align_skipped_iterations(iterator)
-        self._align_batch_size_schedule(source.loader)
         if self._create_validation_loader is None:
             return iterator, None, None
         size = config.validation.eval_micro_batch_size
@@ -143,26 +145,10 @@ class DatasetProvider(ExitStack[bool | None]):
 
         self.enter_context(override_attribute(training, "dummy_train_step", skip_current_step))
 
-    def _align_batch_size_schedule(self, loader: Loader | None) -> None:
-        """The loader's schedule counts the steps that a rollback skips, and Megatron's does not."""
-        checkpoint = loader.resumed_checkpoint if loader else None
-        calculator = num_microbatches_calculator._GLOBAL_NUM_MICROBATCHES_CALCULATOR
-        thresholds = {size: count for count, size in getattr(calculator, "schedule", ())}
-        has_skips = run_in_first_process(lambda: bool(checkpoint and checkpoint.skipped_steps))
-        if not (thresholds and has_skips):
-            return
-        update_size = training.update_num_microbatches
-
-        def follow_loader(consumed_samples: int, **kwargs: Any) -> None:
-            size = run_in_first_process(lambda: loader and loader.global_batch_size)
-            update_size(thresholds.get(size, consumed_samples), **kwargs)
-
-        self.enter_context(override_attribute(training, "update_num_microbatches", follow_loader))
-        follow_loader(get_train_state().consumed_train_samples)
-
 
 def _check_sequence_length(loader: Loader, expected_length: int | None) -> None:
-    if expected_length not in (None, length := get_packing(loader).sequence_length):
+    if expected_length not in (None, length := get_sample_length(loader)):
+        name = "max_microbatch_tokens" if has_fragments(loader) else "sequence_length"
         raise ConfigurationError(
-            f"sequence_length mismatch: the loader has {length}, --seq-length is {expected_length}"
+            f"{name} mismatch: the loader has {length}, --seq-length is {expected_length}"
         )

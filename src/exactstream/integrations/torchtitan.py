@@ -12,29 +12,33 @@ from torchtitan.components.checkpointer import DATALOADER, BaseCheckpointManager
 from torchtitan.components.data.loader import BaseDataLoader
 from torchtitan.components.data.types import TokenizedTrainingMicrobatch
 from torchtitan.models.common.mtp import get_mtp_token_counts
+from torchtitan.trainer import Trainer
 
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.fixed_microbatches import (
-    Microbatches,
     MicrobatchReader,
     check_position,
     get_packing,
+    get_sample_length,
+    has_fragments,
 )
 from exactstream.integrations.pytorch import MeshPosition, pin_results
 from exactstream.integrations.torchtitan_checkpoints import TorchtitanCheckpoints
+from exactstream.integrations.torchtitan_steps import TorchtitanSteps
 from exactstream.loader import Loader
 from exactstream.order.packing import PackedSequence
 from exactstream.order.token_fields import IGNORED_LABEL
 from exactstream.packed_collator import PackedCollator
 from exactstream.runtime.state_dict import create_state_dict
 
-_COLLATOR = PackedCollator(shift_labels=True)
+_COLLATOR = PackedCollator(shift_labels=True, flatten=True)
 
 
 class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
     """Feeds torchtitan from a packing `Loader`, whose state it stores in torchtitan's checkpoints.
 
-    The trainer builds one in every process from `config.dataloader`, and closes it.
+    The trainer builds one in every process from `config.dataloader`, and closes it. With the
+    default `training.num_tokens_per_train_step`, each optimizer step is one step of the loader.
 
     Example:
         config.dataloader = TorchtitanLoader.Config(create_loader=partial(Loader, index, ...))
@@ -49,7 +53,7 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
 
         create_loader: Callable[..., Loader]
         """Passes its keyword arguments (`rank`, `world_size`, `replica_index` and
-        `replica_count`) to `Loader`. `global_batch_size` sequences must be one optimizer step."""
+        `replica_count`) to `Loader`."""
 
         repeat: bool = False
         """Set by torchtitan's validator. The loader's `epoch_count` decides when the data ends."""
@@ -74,39 +78,24 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
         self._max_context_length = max_context_length
         self._prediction_depth: int = config.num_mtp_layers
         self._collate = pin_results(_collate_sequences)
-        self._microbatches: Microbatches = []  # The rest of the current step.
-        self._trainer_step: int | None = None  # That of the last microbatch with any rank's rows.
         position = _gather_position(dp_rank, dp_world_size)
         self.loader = config.create_loader(**position)
         self._checkpoints = TorchtitanCheckpoints(self.loader)
         self._length = get_packing(self.loader).sequence_length
-        size, remainder = divmod(num_tokens_per_microbatch, self._length)
-        self._reader = MicrobatchReader(self.loader, size, gathers_fields=dp_world_size > 1)
         check_position(self.loader, position)
-        if remainder or self._length > max_context_length:
-            raise ConfigurationError(
-                f"sequence_length={self._length} must divide num_tokens_per_microbatch_per_dp_rank="
-                f"{num_tokens_per_microbatch}, and be at most {max_context_length=}"
-            )
+        shape = self._choose_shape(num_tokens_per_microbatch)
+        self._reader = MicrobatchReader(self.loader, *shape, gathers_fields=dp_world_size > 1)
+        self._steps = TorchtitanSteps(self.loader, self._reader)
 
     def __iter__(self) -> Iterator[TokenizedTrainingMicrobatch]:
         return self
 
     def __next__(self) -> TokenizedTrainingMicrobatch:
-        if self._checkpoints.state is None:  # The trainer has loaded no state.
-            self._checkpoints.resume_loader(None)
-        if not self._microbatches:
-            self._microbatches = self._reader.read_microbatches()
-        trainer_step = self._checkpoints.get_completed_step_count()
-        if not self._microbatches:
-            if trainer_step is not None and trainer_step == self._trainer_step:
-                # torchtitan would cancel its incomplete step, whose rows the loader has delivered.
-                return self._create_microbatch(self._reader.create_padding_microbatch())
-            self._checkpoints.save_final_model()
-            raise StopIteration
-        if len(self._microbatches) > self._reader.padding_count:  # Padding alone gives a NaN loss.
-            self._trainer_step = trainer_step
-        return self._create_microbatch(self._microbatches.pop(0))
+        self._resume_without_state()
+        if sequences := self._steps.pop_microbatch():
+            return self._create_microbatch(sequences)
+        self._checkpoints.save_final_model()
+        raise StopIteration
 
     def state_dict(self) -> dict[str, Any]:
         """Commit a loader checkpoint. The trainer calls this in every process.
@@ -114,12 +103,10 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
         Raises:
             ConfigurationError: The trainer's step ended inside one of the loader's.
         """
-        if self._microbatches:
-            batch_size = self.loader.global_batch_size
+        if unread_count := len(self._steps.microbatches):
             raise ConfigurationError(
-                f"the trainer saves with {len(self._microbatches)} microbatches of a step unread. "
-                f"For global_batch_size={batch_size}, set training.num_tokens_per_train_step="
-                f"{batch_size * self._length}"
+                f"the trainer saves with {unread_count} microbatches of a step unread. Leave "
+                "training.num_tokens_per_train_step at -1, so that its steps are the loader's"
             )
         if self._checkpoints.state is None:  # A load asks only for the keys.
             return create_state_dict(None)
@@ -133,6 +120,30 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
         """Close the loader with the exception that is being handled, if there is one."""
         self.loader.__exit__(*sys.exc_info())
 
+    def _resume_without_state(self) -> None:
+        if self._checkpoints.state is None:  # The trainer has loaded no state.
+            self._checkpoints.resume_loader(None)
+
+    def _choose_shape(self, token_count: int) -> tuple[int, int]:
+        """Return the `microbatch_size` and `sample_length` of a `MicrobatchReader`."""
+        length, setting = get_sample_length(self.loader), "num_tokens_per_microbatch_per_dp_rank"
+        if self._length > self._max_context_length:
+            raise ConfigurationError(
+                f"sequence_length={self._length} must be at most max_context_length="
+                f"{self._max_context_length}"
+            )
+        if has_fragments(self.loader):
+            if length > token_count:
+                raise ConfigurationError(
+                    f"max_microbatch_tokens={length} must be at most {setting}={token_count}"
+                )
+            return 1, token_count
+        if token_count % length:
+            raise ConfigurationError(
+                f"sequence_length={length} must divide {setting}={token_count}"
+            )
+        return token_count // length, length
+
     def _create_microbatch(self, sequences: list[PackedSequence]) -> TokenizedTrainingMicrobatch:
         document_count = sum(len(sequence.row_ids) for sequence in sequences)
         if document_count > (self.max_num_documents or document_count):
@@ -143,7 +154,9 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
         tensors = self._collate(sequences)
         inputs = {"input": tensors.pop("input_ids"), "positions": tensors.pop("position_ids")}
         inputs |= {name: tensors.pop(name) for name in ("labels", "padding_mask")}
-        if self._length < self._max_context_length:
+        if has_fragments(self.loader):  # The padding can exceed the model's positions.
+            inputs["positions"].remainder_(self._max_context_length)
+        elif self._length < self._max_context_length:
             self._join_padding(inputs["positions"], sequences)
         loss_counts, routing_counts = get_mtp_token_counts(
             target_mask=inputs["labels"] != IGNORED_LABEL,
@@ -176,15 +189,26 @@ def _load_model(manager: Any, step: int = -1, load: Any = BaseCheckpointManager.
     return load(manager, step)
 
 
+def _generate_microbatches(
+    trainer: Any, source: Any, generate: Any = Trainer.microbatch_generator
+) -> Any:
+    """Connect a `TorchtitanLoader` to its trainer, which torchtitan does not pass."""
+    if isinstance(source, TorchtitanLoader):
+        source._steps.connect_trainer(trainer, source._resume_without_state)
+    return generate(trainer, source)
+
+
 BaseCheckpointManager.load = _load_model
+Trainer.microbatch_generator = _generate_microbatches
 
 
 def _collate_sequences(sequences: list[PackedSequence]) -> dict[str, torch.Tensor]:
     tensors = _COLLATOR(sequences)
     del tensors["cu_seqlens"]  # torchtitan derives the documents from the positions.
     tensors.pop("loss_mask", None)  # The labels include it, and torchtitan's models reject it.
-    token_counts = torch.tensor([[sequence.document_boundaries[-1]] for sequence in sequences])
-    tensors["padding_mask"] = torch.arange(len(sequences[0].token_ids)) >= token_counts
+    tensors["padding_mask"] = torch.cat(
+        [torch.arange(len(item.token_ids)) >= item.document_boundaries[-1] for item in sequences]
+    )
     return {name: tensor.flatten() for name, tensor in tensors.items()}
 
 

@@ -112,11 +112,6 @@ class TorchtitanCheckpoints:
             run_in_first_process(partial(mark_model_saved, self._loader, state, self._model_path))
         return is_loaded
 
-    def get_completed_step_count(self) -> int | None:
-        """Return the trainer's optimizer steps, or None without a checkpoint manager."""
-        engine = self._manager.states.get("train_state") if self._manager else None
-        return getattr(engine, "num_completed_steps", None)
-
     def save_final_model(self) -> None:
         """Save as after `training.steps`, which torchtitan omits if the data ends earlier."""
         if (manager := self._manager) and (engine := manager.states.get("train_state")):

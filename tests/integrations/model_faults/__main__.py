@@ -16,6 +16,7 @@ from exactstream import fork_checkpoint, roll_back_to_checkpoint
 from tests.integrations.jobs import WORKER_ENVIRONMENT
 from tests.integrations.model_faults.job import ModelJob
 from tests.integrations.row_counts.__main__ import call_in_child
+from tests.integrations.token_counts.launch import GLOBAL_BATCH_SIZE
 
 NO_MODEL_PATTERN = "has loaded no model|has no complete model"
 
@@ -146,14 +147,35 @@ def check_end_of_data_after_only_padding(job):
 def check_end_of_data_inside_a_step(job, step_ratio=3, save_interval=3):
     """One step of the trainer takes `step_ratio` of the loader."""
     assert job.step_count % step_ratio
-    # This sets only `num_tokens_per_train_step`.
-    job._module.GLOBAL_BATCH_SIZE = int(job._module.GLOBAL_BATCH_SIZE * step_ratio)
     job.torchtitan_settings = {"step_count": 100, "last_save_model_only": False}
-    tokens = [token for items in job._items_by_step for token in items]
+    job.torchtitan_settings["step_size"] = int(GLOBAL_BATCH_SIZE * step_ratio)
     for _ in range(2):  # The second launch resumes the final checkpoint.
-        records = job._run_launch(save_interval=save_interval)
-        assert "errors" not in records, records["errors"]
-        assert {counts[token] for counts in records["counts"] for token in tokens} == {1}
+        assert_token_counts(job, job._run_launch(save_interval=save_interval), 1)
+
+
+def check_end_of_data_without_checkpoints(job):
+    assert job.step_count % 3
+    job.torchtitan_settings = {"step_count": 100, "step_size": 3 * GLOBAL_BATCH_SIZE}
+    job.torchtitan_settings |= {
+        "has_checkpointer": False,
+        "loader_arguments": {"checkpoint_location": None},
+    }
+    assert_token_counts(job, job._run_launch(), 1)
+
+
+def check_step_of_only_padding(job):
+    """Each loader step is six of the trainer's. The saves must also fit the second epoch."""
+    job.torchtitan_settings = {"step_count": 1000, "step_size": GLOBAL_BATCH_SIZE // 6}
+    job.torchtitan_settings["loader_arguments"] = {"epoch_count": 2}
+    records = job._run_launch(save_interval=6 * (job.step_count + 1))
+    assert_token_counts(job, records, 2)
+    assert records["steps"][-1] == 12 * job.step_count > len(records["steps"])
+
+
+def assert_token_counts(job, records, expected_count):
+    assert "errors" not in records, records["errors"]
+    tokens = [token for items in job._items_by_step for token in items]
+    assert {counts[token] for counts in records["counts"] for token in tokens} == {expected_count}
 
 
 def check_power_loss(job):

@@ -1,5 +1,6 @@
 """A corpus in which every token has its own ID, and one launch of a job that packs it."""
 
+from dataclasses import dataclass, field
 from functools import partial
 from operator import itemgetter
 from pathlib import Path
@@ -21,7 +22,7 @@ _ROW_COUNT = 600
 
 
 def create_token_corpus(directory):
-    """Return the index location, the tokens of good rows and the step count. Token 0 is padding."""
+    """Return the index location and the tokens of good rows. Token 0 is padding."""
     generator, token_ids = np.random.default_rng(0), np.arange(1, VOCABULARY_SIZE)
     rows = np.split(token_ids, np.sort(generator.choice(len(token_ids), _ROW_COUNT - 1)))
     bad_ids = {*range(100, 110), *range(0, _ROW_COUNT, 50)}
@@ -29,11 +30,7 @@ def create_token_corpus(directory):
         directory, _ROW_COUNT, bad_ids, create_row=lambda i: {"tokens": rows[i].tolist()}
     )
     good_tokens = np.concatenate([row for i, row in enumerate(rows) if i not in bad_ids])
-    return (
-        index_location,
-        good_tokens,
-        -(-len(good_tokens) // (GLOBAL_BATCH_SIZE * SEQUENCE_LENGTH)),
-    )
+    return index_location, good_tokens
 
 
 def count_tokens(token_counts, token_ids, data_parallel_group):
@@ -44,7 +41,14 @@ def count_tokens(token_counts, token_ids, data_parallel_group):
     token_counts += counts
 
 
+@dataclass
 class PackedLaunch(Launch):
+    loader_arguments: dict = field(default_factory=dict)
+
+    def count_sequences(self):
+        with self.create_loader(checkpoint_location=None) as loader:
+            return sum(batch.global_slot_count for batch in loader)
+
     def _count_operation(self, event, path):
         if event == "open" and Path(path).name == "latest_train_state.pt":
             return  # Megatron-LM overwrites it in place, and cannot start if it is truncated.
@@ -53,7 +57,7 @@ class PackedLaunch(Launch):
 
     @property
     def create_loader(self):
-        return partial(
+        create_loader = partial(
             Loader,
             self.index_location,
             global_batch_size=GLOBAL_BATCH_SIZE,
@@ -61,3 +65,4 @@ class PackedLaunch(Launch):
             packing=PackingOptions(SEQUENCE_LENGTH, None),
             checkpoint_location=self.directory / "data",
         )
+        return partial(create_loader, **self.loader_arguments)

@@ -36,7 +36,7 @@ initialize._compile_dependencies = lambda: None  # It builds the helpers of Mega
 
 _ARGUMENTS = f"""
     --dataloader-type external --calculate-per-token-loss
-    --micro-batch-size {MICROBATCH_SIZE} --global-batch-size {GLOBAL_BATCH_SIZE}
+    --micro-batch-size {MICROBATCH_SIZE}
     --seq-length {SEQUENCE_LENGTH} --max-position-embeddings {SEQUENCE_LENGTH}
     --tensor-model-parallel-size {TENSOR_PARALLEL_SIZE} --distributed-backend gloo
     --tokenizer-type NullTokenizer --vocab-size {VOCABULARY_SIZE}
@@ -48,14 +48,16 @@ _ARGUMENTS = f"""
 """
 
 
-def parse_flags(flags):
+def parse_flags(flags, batch_size=GLOBAL_BATCH_SIZE):
     """Of two values for one flag, the later one applies."""
-    sys.argv[1:] = [*_ARGUMENTS.split(), *flags]
+    has_schedule = any(flag.startswith("--step-batch-size-schedule") for flag in flags)
+    size_flags = [f"--global-batch-size={batch_size}"] if batch_size and not has_schedule else []
+    sys.argv[1:] = [*_ARGUMENTS.split(), *size_flags, *flags]
     return pretrain_gpt.parse_and_validate_args()
 
 
-def run_pretrain(provider, flags):
-    arguments = parse_flags(flags)
+def run_pretrain(provider, flags, batch_size=GLOBAL_BATCH_SIZE):
+    arguments = parse_flags(flags, batch_size)
     config = pretrain_gpt.pretrain_cfg_container_from_args(
         arguments,
         pretrain_gpt.gpt_config_from_args(arguments, vocab_size_from_tokenizer=True),
@@ -69,12 +71,24 @@ def run_pretrain(provider, flags):
 
 
 def train_model(
-    launch, step_count, stage_count=1, flags=("--no-create-attention-mask-in-dataloader",)
+    launch,
+    step_count,
+    stage_count=1,
+    flags=("--no-create-attention-mask-in-dataloader",),
+    tensor_parallel_size=TENSOR_PARALLEL_SIZE,
+    sample_count=None,
 ):
-    """Return the token counts, followed by a column of the embedding; zeros on later stages."""
+    """Return the token counts, followed by a column of the embedding; zeros on later stages.
+
+    `sample_count` replaces `step_count`, and leaves the batch size to a loader that can set it.
+    """
     directory, embeddings = launch.directory / "model", []
     job_flags = [f"--save={directory}", f"--load={directory}"]
-    job_flags += [f"--train-iters={step_count}", f"--pipeline-model-parallel-size={stage_count}"]
+    job_flags += [
+        f"--train-samples={sample_count}" if sample_count else f"--train-iters={step_count}"
+    ]
+    job_flags += [f"--pipeline-model-parallel-size={stage_count}"]
+    job_flags += [f"--tensor-model-parallel-size={tensor_parallel_size}"]
     job_flags += [f"--save-interval={launch.save_interval}"]
 
     def count_inputs(module, _, inputs):
@@ -97,8 +111,15 @@ def train_model(
     create_validation_loader = partial(
         launch.create_loader, checkpoint_location=None, epoch_count=None
     )
+    sets_size = sample_count and any(
+        launch.loader_arguments.get(name) for name in ("balance", "global_batch_size")
+    )
+    batch_size = None if sets_size else GLOBAL_BATCH_SIZE
     with DatasetProvider(launch.create_loader, create_validation_loader) as provider:
-        run_pretrain(provider, [*job_flags, *flags])
+        run_pretrain(provider, [*job_flags, *flags], batch_size)
+    if sample_count:
+        excess_count = get_train_state().consumed_train_samples - sample_count
+        assert 0 <= excess_count < training.get_current_global_batch_size()
     if not embeddings:
         return torch.zeros(2 * VOCABULARY_SIZE)
     weights = embeddings[0].word_embeddings.weight.detach()[:, 0].contiguous()

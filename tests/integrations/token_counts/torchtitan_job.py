@@ -1,6 +1,7 @@
 """torchtitan's `Trainer` with a small Llama 3, FSDP and tensor parallelism, adapted to CPUs."""
 
 from dataclasses import dataclass, replace
+from functools import partial
 from types import SimpleNamespace
 
 import torch
@@ -24,7 +25,6 @@ from torchtitan.trainer import Trainer
 
 from exactstream.integrations.torchtitan import TorchtitanLoader
 from tests.integrations.token_counts.launch import (
-    GLOBAL_BATCH_SIZE,
     MICROBATCH_SIZE,
     SEQUENCE_LENGTH,
     TENSOR_PARALLEL_SIZE,
@@ -60,10 +60,19 @@ class UnusedTokenizer(Configurable):
         pass
 
 
-def create_config(launch, step_count, async_mode, is_native=False, **checkpointer_settings):
+def create_config(
+    launch,
+    step_count,
+    async_mode,
+    is_native=False,
+    tensor_parallel_size=TENSOR_PARALLEL_SIZE,
+    step_size=None,
+    loader_arguments=(),
+    **checkpointer_settings,
+):
     manager_type = import_native_manager() if is_native else CheckpointManager
     parallelism = ParallelismConfig(
-        tensor_parallel_degree=TENSOR_PARALLEL_SIZE, enable_sequence_parallel=False
+        tensor_parallel_degree=tensor_parallel_size, enable_sequence_parallel=False
     )
     model = build_model_config(
         "debugmodel", seq_len=SEQUENCE_LENGTH, attn_backend="flex", parallelism=parallelism
@@ -85,11 +94,13 @@ def create_config(launch, step_count, async_mode, is_native=False, **checkpointe
         ),
         training=TrainingConfig(
             num_tokens_per_microbatch_per_dp_rank=MICROBATCH_SIZE * SEQUENCE_LENGTH,
-            num_tokens_per_train_step=GLOBAL_BATCH_SIZE * SEQUENCE_LENGTH,
+            num_tokens_per_train_step=step_size * SEQUENCE_LENGTH if step_size else -1,
             steps=step_count,
             disable_accelerator_graphs=True,
         ),
-        dataloader=TorchtitanLoader.Config(create_loader=launch.create_loader),
+        dataloader=TorchtitanLoader.Config(
+            create_loader=partial(launch.create_loader, **dict(loader_arguments))
+        ),
         checkpointer=manager_type.Config(
             interval=launch.save_interval,
             async_mode=async_mode,
@@ -102,13 +113,18 @@ def create_config(launch, step_count, async_mode, is_native=False, **checkpointe
     )
 
 
-def train_model(launch, step_count, async_mode="disabled", **checkpointer_settings):
+def train_model(launch, step_count, async_mode="disabled", has_checkpointer=True, **settings):
     """Return the token counts, followed by a column of the embedding."""
-    trainer = create_config(launch, step_count, async_mode, **checkpointer_settings).build()
+    config = create_config(launch, step_count, async_mode, **settings)
+    trainer = replace(
+        config, checkpointer=config.checkpointer if has_checkpointer else None
+    ).build()
     engine, train_step = trainer.engine, trainer.train_step
     (model,), mesh = engine.model_parts, engine.parallelism_context.get_optional_mesh("dp")
-    token_counts = engine.checkpointer.states["token_counts"] = torch.zeros(VOCABULARY_SIZE)
-    if checkpointer_settings.get("is_native"):  # That manager restores only stateful objects.
+    token_counts = torch.zeros(VOCABULARY_SIZE)
+    if has_checkpointer:
+        engine.checkpointer.states["token_counts"] = token_counts
+    if settings.get("is_native"):  # That manager restores only stateful objects.
         counter = engine.checkpointer.states["token_counts"] = torch.nn.Module()
         counter.register_buffer("counts", token_counts)
     model.register_forward_pre_hook(
