@@ -12,6 +12,7 @@ Refusing such step sizes was rejected, because jobs that never reach the end of 
 A model that tested this fix took 1.5 loader steps per trainer step. The completed step then held only padding, and its loss was not finite.
 The adapter now completes a step only if some rank has a row in it.
 
-**Limit.** The adapter learns the trainer's step from its checkpoint manager. A job that saves no checkpoints still has its incomplete step cancelled.
+The adapter first learned the trainer's step from its checkpoint manager, so a job without checkpoints still lost that step.
+It now wraps the trainer's `train_step`.
 
-**Test.** `tests/integrations/test_model_faults.py::test_torchtitan_settings`, with the cases `end_of_data_inside_a_step` and `end_of_data_after_only_padding`.
+**Test.** `tests/integrations/test_model_faults.py::test_torchtitan_settings`, with the cases `end_of_data_inside_a_step`, `end_of_data_after_only_padding` and `end_of_data_without_checkpoints`.

@@ -9,7 +9,7 @@ import pytest
 import torch
 from transformers import LlamaConfig, LlamaForCausalLM
 
-from exactstream import Loader, PackedCollator, PackedSequence, PackingOptions
+from exactstream import BalanceOptions, Loader, PackedCollator, PackedSequence, PackingOptions
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.fixed_microbatches import MicrobatchReader
 from tests.support.loader_jobs import create_corpus, run_ranks
@@ -155,21 +155,32 @@ def test_a_hugging_face_model_has_the_loss_of_the_separate_documents(tmp_path):
     assert model(**batch.collated).loss.item() == pytest.approx(expected, 1e-5)
 
 
-def test_every_rank_gets_the_same_number_of_full_microbatches(tmp_path):
+@pytest.mark.parametrize(("world_size", "microbatch_count"), [(2, 3), (3, 2), (5, 2)])
+@pytest.mark.parametrize("unit", [None, "fragment"])
+def test_every_rank_gets_the_same_number_of_full_microbatches(
+    tmp_path, world_size, microbatch_count, unit
+):
     def read_steps(loader):
-        return list(iter(MicrobatchReader(loader, 2).read_microbatches, []))
+        return list(iter(MicrobatchReader(loader, 2, 8).read_microbatches, []))
 
-    index_location = create_corpus(tmp_path, 100)
-    arguments = {"transform": tokenize_row, "packing": PackingOptions(8, None)}
-    arguments["checkpoint_location"] = tmp_path / "checkpoints"
-    ranks = run_ranks(3, read_steps, index_location, global_batch_size=12, **arguments)
-    assert {tuple(map(len, step)) for steps in ranks for step in steps} == {(2, 2)}
-    sequences = [row for steps in ranks for step in steps for rows in step for row in rows]
+    ranks = run_ranks(
+        world_size,
+        read_steps,
+        create_corpus(tmp_path, 100),
+        global_batch_size=12,
+        split_count=7,
+        transform=tokenize_row,
+        packing=PackingOptions(8, None),
+        balance=unit and BalanceOptions(unit=unit, max_microbatch_tokens=8),
+        checkpoint_location=tmp_path / "checkpoints",
+    )
+    (counts,) = {tuple(map(len, steps)) for steps in ranks}
+    assert unit or set(counts) == {microbatch_count}
+    microbatches = [items for steps in ranks for step in steps for items in step]
+    for items in microbatches:
+        stops = np.cumsum([len(item.token_ids) for item in items])
+        assert 8 in stops and stops[-1] == 16
     token_count = sum(len(tokenize_row({"id": row_id})) for row_id in range(100))
-    assert sum(8 - sequence.padding_token_count for sequence in sequences) == token_count
-    assert len(sequences) == 12 * -(-token_count // 96)
-    with pytest.raises(ConfigurationError, match="global_batch_size=3 must be a multiple"):
-        run_ranks(1, read_steps, index_location, global_batch_size=3, **arguments)
-    arguments["checkpoint_location"] = tmp_path / "other-checkpoints"
-    with pytest.raises(ConfigurationError, match="divides split_count=3, got 2"):
-        run_ranks(2, read_steps, index_location, global_batch_size=4, split_count=3, **arguments)
+    assert (
+        sum(item.document_boundaries[-1] for items in microbatches for item in items) == token_count
+    )

@@ -8,6 +8,7 @@ from torch import distributed
 
 from exactstream.batch import Batch
 from exactstream.errors import ConfigurationError
+from exactstream.integrations.trainer_state import has_fragments
 from exactstream.loader import Loader
 from exactstream.order.packing import PackedSequence
 from exactstream.order.state import PackingSettings
@@ -22,10 +23,6 @@ def get_packing(loader: Loader) -> PackingSettings:
     if (packing := loader._resources.pipeline.job.packing) is None:
         raise ConfigurationError("this trainer needs a Loader with packing=PackingOptions(...)")
     return packing
-
-
-def has_fragments(loader: Loader) -> bool:
-    return (balance := loader._resources.balance) is not None and balance.unit == "fragment"
 
 
 def get_sample_length(loader: Loader) -> int:

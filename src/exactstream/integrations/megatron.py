@@ -16,12 +16,11 @@ from exactstream.integrations.fixed_microbatches import (
     MicrobatchReader,
     check_position,
     get_sample_length,
-    has_fragments,
 )
 from exactstream.integrations.megatron_samples import SampleOptions, collate_samples
 from exactstream.integrations.pytorch import pin_results
 from exactstream.integrations.step_broadcast import StepBroadcast
-from exactstream.integrations.trainer_state import resume_loader
+from exactstream.integrations.trainer_state import has_fragments, resume_loader
 from exactstream.loader import Loader
 from exactstream.runtime.lifecycle import is_failure
 from exactstream.runtime.state_dict import create_state_dict

@@ -11,9 +11,8 @@ from megatron.training.global_vars import get_run_config, get_train_state
 
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.attributes import override_attribute
-from exactstream.integrations.fixed_microbatches import has_fragments
 from exactstream.integrations.megatron import MicrobatchIterator
-from exactstream.integrations.trainer_state import run_in_first_process
+from exactstream.integrations.trainer_state import has_fragments, run_in_first_process
 from exactstream.loader import Loader
 
 

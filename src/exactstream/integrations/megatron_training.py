@@ -14,12 +14,12 @@ from torch import distributed
 
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.attributes import override_attribute
-from exactstream.integrations.fixed_microbatches import get_sample_length, has_fragments
+from exactstream.integrations.fixed_microbatches import get_sample_length
 from exactstream.integrations.megatron import MegatronLoader, MicrobatchIterator
 from exactstream.integrations.megatron_batch_sizes import follow_batch_sizes
 from exactstream.integrations.megatron_checkpoints import MegatronCheckpoints, restore_models
 from exactstream.integrations.megatron_flags import check_fragment_flags, convert_flags
-from exactstream.integrations.trainer_state import run_in_first_process
+from exactstream.integrations.trainer_state import has_fragments, run_in_first_process
 from exactstream.loader import Loader
 
 # The states of 503a2e6 lack this key. That release masked the target after each row's end, whatever

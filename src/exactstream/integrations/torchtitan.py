@@ -20,11 +20,11 @@ from exactstream.integrations.fixed_microbatches import (
     check_position,
     get_packing,
     get_sample_length,
-    has_fragments,
 )
 from exactstream.integrations.pytorch import MeshPosition, pin_results
 from exactstream.integrations.torchtitan_checkpoints import TorchtitanCheckpoints
 from exactstream.integrations.torchtitan_steps import TorchtitanSteps
+from exactstream.integrations.trainer_state import has_fragments
 from exactstream.loader import Loader
 from exactstream.order.packing import PackedSequence
 from exactstream.order.token_fields import IGNORED_LABEL

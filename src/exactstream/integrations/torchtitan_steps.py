@@ -8,7 +8,8 @@ from typing import Any
 from torchtitan.models.common.attention import InnerAttention
 
 from exactstream.errors import ConfigurationError
-from exactstream.integrations.fixed_microbatches import MicrobatchReader, get_packing, has_fragments
+from exactstream.integrations.fixed_microbatches import MicrobatchReader, get_packing
+from exactstream.integrations.trainer_state import has_fragments
 from exactstream.loader import Loader
 from exactstream.order.packing import PackedSequence
 

@@ -20,7 +20,6 @@ from megatron.core.transformer import TransformerConfig
 
 from exactstream.integrations.megatron import MegatronLoader
 from tests.integrations.token_counts.launch import (
-    GLOBAL_BATCH_SIZE,
     MICROBATCH_SIZE,
     SEQUENCE_LENGTH,
     TENSOR_PARALLEL_SIZE,
@@ -95,7 +94,7 @@ def train_model(launch, step_count):
                 forward_step_func=run_forward_pass,
                 data_iterator=iterator,
                 model=model,
-                num_microbatches=GLOBAL_BATCH_SIZE // (MICROBATCH_SIZE * group.size()),
+                num_microbatches=iterator.start_step(),
                 seq_length=SEQUENCE_LENGTH,
                 micro_batch_size=MICROBATCH_SIZE,
             )
