@@ -11,6 +11,7 @@ shards to splits by ratio, so their names show nothing.
 
 The reader follows `ShardListMeta.from_config` of megatron-energon 8.0.0: `split.json` is the fallback, names are
 expanded by `braceexpand`, and `exclude` has shards and `SHARD/SAMPLE` entries. An index has whole files, so an excluded sample is refused.
-A selection without a training shard is left alone, because that is how the validation split is indexed.
+A selection without a training shard is left alone, because that is how the validation split is indexed. It is refused if it mixes that split with
+other shards, as an incomplete copy does.
 
 **Cost.** One listing of `.nv-meta` in each parent of the data location. A parent that may not be listed counts as having none.

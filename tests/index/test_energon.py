@@ -60,6 +60,17 @@ def test_pattern_selects_a_held_out_split(index_dataset):
     assert index_dataset(create_dataset(), pattern=NAMES[3]) == [3]
 
 
+def test_held_out_splits_are_refused_if_the_training_shards_are_missing(index_dataset):
+    files = create_dataset(SPLITS | {"train": ["parts/missing.tar"]})
+    with pytest.raises(ConfigurationError, match=r"no shard of its 'train' split.*--pattern"):
+        index_dataset(files)
+
+
+def test_names_may_start_with_the_current_directory(index_dataset):
+    splits = {split: [f"./{name}" for name in names] for split, names in SPLITS.items()}
+    assert index_dataset(create_dataset(splits)) == [0, 1, 2]
+
+
 def test_brace_ranges_and_excluded_shards(index_dataset):
     files = create_dataset({"train": ["parts/shard_{000..003}.tar"]}, ["parts/shard_00{1,2}.tar"])
     assert index_dataset(files) == [0, 3]

@@ -1,6 +1,7 @@
 """Reads the splits of a Megatron Energon dataset. See journal/energon-splits.md."""
 
 from collections.abc import Iterable, Iterator
+from posixpath import normpath
 
 from exactstream.errors import ConfigurationError
 from exactstream.index.selection.globs import iterate_directories
@@ -13,7 +14,8 @@ def read_energon_dataset(table: TableDirectory) -> set[str]:
     """Return the paths outside the `train` split, unless the selection has no path of that split.
 
     Raises:
-        ConfigurationError: The manifest excludes single samples of a shard that would be indexed.
+        ConfigurationError: The manifest excludes single samples of a shard that would be indexed,
+            or the selection mixes a held-out split with other shards.
     """
     import yaml
 
@@ -22,8 +24,10 @@ def read_energon_dataset(table: TableDirectory) -> set[str]:
     except (yaml.YAMLError, StopIteration) as error:
         raise ValueError(f"{_SPLIT_PATHS[0]} is empty or no valid YAML") from error
     excluded_names = set(_expand_names(splits.get("exclude") or ()))
-    training_paths = set(_expand_names(splits["split_parts"].get("train") or ()))
+    parts = {name: set(_expand_names(names or ())) for name, names in splits["split_parts"].items()}
+    training_paths = parts.get("train", set())
     if training_paths.isdisjoint(table.selected_paths):
+        _check_single_split(table, parts, excluded_names)
         other_paths = excluded_names
     else:
         other_paths = table.file_sizes.keys() - (training_paths - excluded_names)
@@ -39,11 +43,24 @@ def read_energon_dataset(table: TableDirectory) -> set[str]:
     return other_paths
 
 
+def _check_single_split(
+    table: TableDirectory, parts: dict[str, set[str]], excluded_names: set[str]
+) -> None:
+    shard_paths = {path for path in table.selected_paths - excluded_names if path.endswith(".tar")}
+    names = [name for name, paths in parts.items() if not paths.isdisjoint(shard_paths)]
+    if names and not any(shard_paths <= parts[name] for name in names):
+        raise ConfigurationError(
+            f"the selected files of the Energon dataset {table.location} have no shard of its "
+            f"'train' split, but those of {names[0]!r} and others. Complete the copy, or select "
+            "one split with pattern (--pattern) or paths (--paths-from)"
+        )
+
+
 def _expand_names(names: Iterable[str]) -> Iterator[str]:
     for name in names:
         if "{" in name:
             from braceexpand import braceexpand
 
-            yield from braceexpand(name)
+            yield from map(normpath, braceexpand(name))
         else:
-            yield name
+            yield normpath(name)
