@@ -55,6 +55,7 @@ def test_rank_that_needs_a_rebalance_gets_the_error_of_a_failed_prefetch(tmp_pat
 
 def test_rebalance_that_starts_during_the_failing_call_gets_its_error(tmp_path, monkeypatch):
     is_in_call, has_request = threading.Event(), threading.Event()
+    request_arrivals = []
 
     def record_event(pipeline, event, handle_event=Pipeline.handle_event):
         handle_event(pipeline, event)
@@ -64,7 +65,7 @@ def test_rebalance_that_starts_during_the_failing_call_gets_its_error(tmp_path, 
     def fail_after_request(row):
         if row["id"] == 330:
             is_in_call.set()
-            has_request.wait(60)
+            request_arrivals.append(has_request.wait(60))
         return transform_row(row)
 
     monkeypatch.setattr(Pipeline, "handle_event", record_event)
@@ -72,3 +73,4 @@ def test_rebalance_that_starts_during_the_failing_call_gets_its_error(tmp_path, 
     source = Source(tmp_path / "index", excluded_row_ids=range(40, 135))
     changes = {"index_location": source, "max_bad_row_fraction": 0}
     check_job_raises(tmp_path, fail_after_request, is_in_call.is_set, **changes)
+    assert request_arrivals[0]

@@ -2,6 +2,7 @@
 
 import multiprocessing
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -87,6 +88,9 @@ def test_an_unconfirmed_failure_delays_its_step_but_no_earlier_checkpoint(
                 try:
                     wait_until((tmp_path / "blocked").exists)
                     assert loader.save_checkpoint(after_batch=batch).result(30).step == 20
+                    with suppress(TimeoutError):
+                        future.result(2)
+                    assert rank or not future.done()
                     assert max(row_ids, default=0) < 61
                 finally:
                     barrier.wait()
@@ -118,7 +122,8 @@ options = LoaderOptions(
 with Loader(location, global_batch_size=8, transform=transform_row, options=options) as loader:
     try:
         list(loader)
-    except TransformError:
+    except TransformError as error:
+        print(error, file=sys.stderr)
         time.sleep(14)
 """
 
@@ -133,7 +138,7 @@ def test_only_a_call_that_holds_the_trainers_gil_kills_it(index_location):
         for trainer in trainers:
             trainer.kill()
     assert [trainer.returncode for trainer in trainers] == [-signal.SIGKILL, 0, 0]
-    assert b"timeout_seconds=2, at row ID 413" in outputs[0]
+    assert all(re.search(rb"timeout_seconds=2, at .*row ID 413", output) for output in outputs)
 
 
 @pytest.mark.parametrize("has_loop_thread", [False, True])

@@ -9,8 +9,15 @@ import pyarrow
 import pyarrow.parquet
 import pytest
 
-from exactstream import Loader, LoaderOptions, TransformOptions, build_index, iterate_bad_rows
-from exactstream.errors import CoordinationError, TransformError
+from exactstream import (
+    Loader,
+    LoaderOptions,
+    TransformOptions,
+    build_index,
+    iterate_bad_rows,
+    list_checkpoints,
+)
+from exactstream.errors import CoordinationError, ExactStreamError, TransformError
 from exactstream.formats import json_rows
 from exactstream.transform import confirmation
 from tests.support.loader_jobs import create_corpus
@@ -68,6 +75,17 @@ def test_workers_of_one_faulty_host_do_not_confirm_each_other(arguments, read_on
     with pytest.raises(TransformError, match=message):
         futures[0].result()
     assert not set(row_ids) & set(range(77, 200))
+
+
+def test_confirmed_failures_do_not_release_the_others_of_their_task(arguments):
+    arguments |= {"split_count": 2, "shuffle": False}
+    transforms = [reject_rows({57, 58, 59, 61}), reject_rows({57, 58, 61})]
+    futures, row_ids = run_hosts(arguments, "ab", transforms)
+    with pytest.raises(TransformError, match=r"(?s)succeeds on rank 1.*row ID 59"):
+        futures[0].result()
+    assert isinstance(futures[1].exception(), ExactStreamError)
+    assert not set(row_ids) & set(range(57, 300))
+    assert not list_checkpoints(arguments["checkpoint_location"])
 
 
 def test_a_row_is_delivered_if_it_succeeds_after_the_verdict(arguments, caplog):

@@ -116,8 +116,10 @@ def test_callback_may_close_the_loader(arguments):
     assert is_closed.wait(120)
 
 
-@pytest.mark.parametrize("saves_at_end", [False, True])
-def test_epoch_without_a_step_lists_its_bad_rows_once(tmp_path, saves_at_end):
+@pytest.mark.parametrize(
+    ("reads_to_end", "saves_at_end"), [(False, False), (True, False), (True, True)]
+)
+def test_epoch_without_a_step_lists_its_bad_rows_once(tmp_path, reads_to_end, saves_at_end):
     bad_ids = range(0, 200, 5)
     arguments = {
         "index_location": create_corpus(tmp_path, 200, bad_ids),
@@ -128,8 +130,9 @@ def test_epoch_without_a_step_lists_its_bad_rows_once(tmp_path, saves_at_end):
     }
     with Loader(**arguments, epoch_count=1.3) as loader:
         batches = [next(loader), next(loader)]
-        if saves_at_end:
+        if reads_to_end:
             assert next(loader, None) is None
+        if saves_at_end:
             save_progress(loader).result()
         assert loader.save_checkpoint(after_batch=batches[-1]).result().step == 2
     with Loader(**arguments, epoch_count=1.3 if saves_at_end else 2) as loader:
