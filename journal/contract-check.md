@@ -13,7 +13,7 @@ The corpus had 2,000 rows, and each result was compared with a direct call or an
 | The trainer calls `numpy.set_printoptions`, or sets the `decimal` context | All 20 affected rows of a plain callable were wrong | Wrong too, as known issue 7 | Fixed. These are context variables, which a new thread lacks. |
 | An Energon dataset lacks all its training shards, or its names start with `./` | Validation and test shards were indexed | Not run | Refused, and fixed |
 | A plain callable uses JAX after the trainer has | An error only after `timeout_seconds`, since JAX polls; the changelog did not name it | Not run | The first slow call logs the remedy, and the changelog has the step. |
-| A plain callable guards a temporary file with a `threading.Lock`, with `thread_count=3` | 1,950 rows had another row's data, or none | Right | **Open,** and in the changelog. Two loaders have two forks too. |
+| A plain callable guards a temporary file with a `threading.Lock`, with `thread_count=3` | 1,950 rows had another row's data, or none | Right | Fixed: it gets one thread. **Open** for two loaders, which have two forks. |
 
 Threads in one fork would fix the last, but would share a `transformers` tokenizer, which is more common than such a file.
 The tests are in `tests/loader/test_contract_bugs.py` and `tests/index/test_energon.py`. The names for OpenCV, psycopg and PyMySQL,
@@ -56,7 +56,7 @@ The numbers count the rows of that README. 19 remain, two remain in part, and th
 | Fixed | 7 (only with the fix above), 8-12, 14-16, 22, 30, 31, 40, 44, 47, 49, 50, 52 |
 | Refused with a remedy | 1, 2, 13, 18, 19, 25, 26, 27, 35. The rest of [1](missing-checkpoint-volume.md) and [13](bad-row-contract.md) are assumptions. |
 | Assumptions, with unchanged behavior | [6](transform-change-outside-the-sample.md), [17](boundaries-in-a-loop-without-a-trainer.md), [23](file-moved-during-listing.md), [28](unknown-token-header.md). No loader can observe them. |
-| A weaker promise alone | [43](bad-row-contract.md), [46](firewall-rejection.md), [51](table-libraries.md), [56](older-rank-0.md). Each still raises, and gives no wrong row. |
+| A weaker promise alone | [43](bad-row-contract.md), [46](firewall-rejection.md), [51](table-libraries.md), [56](older-rank-0.md). Each still raises, and gives no wrong row. 46 has since returned to the list. |
 
 Issues 11 and 16 also left by a weaker promise where `process_count=0` is set, or a `collate` factory uses a global: the manual now forbids
 that sharing, and nothing detects it. With 51, an append-only Paimon or Hudi table is now refused too.

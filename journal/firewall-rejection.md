@@ -7,8 +7,8 @@
 **Cause.** The worker's new connection was refused, which it took for a closed port, although its admitted connection had seen no FIN or reset.
 
 **Fix.** A refusal counts only once that connection has closed. A firewall that resets it too sends exactly the packets
-of an exit. Waiting `reconnect_seconds` for both would delay every restart after a crash of rank 0 from 10 s to 120 s, so the guarantees list
-that as the cost of such a fault: the run raises, and no row is wrong.
+of an exit. Waiting `reconnect_seconds` for both would delay every restart after a crash of rank 0 from 10 s to 120 s, so that remains
+a known issue: the run raises, and no row is wrong.
 
 **Cost.** If rank 0's machine restarts, a worker notices at its next retransmission instead of at its next connection attempt.
 

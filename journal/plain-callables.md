@@ -63,7 +63,8 @@ The fork is the default: its failures are errors with a remedy, the thread's are
 - **Descriptors.** Two forks that seek in one file, or share a keep-alive connection or a helper process, would get each other's data. Files are opened again,
   and connections and outgoing pipes appear closed.
 - **Generators.** NumPy's and PyTorch's global ones are seeded afresh, or all forks would draw the same augmentations.
-- **`thread_count` gives forks.** Threads would share one tokenizer, which 0.2 copied or locked for them.
+- **`thread_count` gives one thread, with a warning.** Threads would share one tokenizer, which 0.2 copied or locked for them. A fork per thread
+  was built first, and gave 1,950 of 2,000 wrong rows to a callable whose lock protected a file. `process_count` asks for forks explicitly.
 - **Replicas do not share it.** 0.2 shared a pipeline process between equal pickles. Nothing shows that two forks have equal callables, so a shared one would hide a replica with
   another transform. Each replica now reads for itself, which multiplies a machine's reads by its replicas. A factory avoids that. Answering each replica's sample rows from its own fork would
   restore the sharing, and was not built.

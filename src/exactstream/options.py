@@ -238,7 +238,7 @@ class TransformOptions:
 
     Attributes:
         thread_count: Threads, for a `TransformFactory` that releases the GIL. A plain callable gets
-            as many forks instead, unless `process_count` is 0.
+            one, unless it runs in this process.
         process_count: By default, or with 1, the transform runs in one child process. More add a
             pool, for a transform that needs several cores. With 0, it runs in threads of this
             process, together with reading and packing, and what it shares must be thread-safe.

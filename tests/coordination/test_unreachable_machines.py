@@ -161,8 +161,9 @@ def test_firewall_that_refuses_new_connections_only_delays_the_run(job, monkeypa
     assert save_progress(loader).result().step == 3
 
 
+@pytest.mark.xfail(strict=True, raises=CoordinationError, reason="an exit gives the same packets")
 @pytest.mark.parametrize("rank", [1])
-def test_firewall_that_also_resets_the_connection_counts_as_an_exit(job, monkeypatch):
+def test_firewall_that_also_resets_the_connection_only_delays_the_run(job, monkeypatch):
     async def refuse_connection(*_):
         raise ConnectionRefusedError
 
@@ -171,8 +172,7 @@ def test_firewall_that_also_resets_the_connection_counts_as_an_exit(job, monkeyp
         context.setattr(asyncio.BaseEventLoop, "create_connection", refuse_connection)
         reset_connection(loader)
         resume_worker(worker)
-    with pytest.raises(CoordinationError, match="has exited"):
-        next(loader)
+    assert next(loader).step == 3
 
 
 @pytest.mark.parametrize(

@@ -149,9 +149,8 @@ def test_a_plain_callable_has_the_settings_in_context_variables(arguments, optio
         assert [row for batch in loader for row in batch.rows if row] == [("[0.33]", "0.333")]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each fork has its own lock")
-def test_a_lock_of_a_plain_callable_protects_its_file(arguments, tmp_path):
-    lock, path = threading.Lock(), tmp_path / "input"
+def create_locked_conversion(path):
+    lock = threading.Lock()
 
     def convert_row(row):
         with lock:
@@ -159,7 +158,22 @@ def test_a_lock_of_a_plain_callable_protects_its_file(arguments, tmp_path):
             time.sleep(0.005)
             return path.read_text()
 
+    return convert_row
+
+
+def test_a_lock_of_a_plain_callable_protects_its_file_with_threads(arguments, tmp_path, caplog):
+    arguments["transform"] = create_locked_conversion(tmp_path / "input")
     options = LoaderOptions(transform=TransformOptions(thread_count=3))
-    with Loader(**arguments, transform=convert_row, options=options) as loader:
+    with Loader(**arguments, options=options) as loader:
         for batch in loader:
             assert batch.rows == list(map(str, batch.row_ids))
+    assert "runs in one thread" in caplog.text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each fork has its own lock")
+def test_a_lock_of_a_plain_callable_protects_its_file_in_two_loaders(arguments, tmp_path):
+    arguments["transform"] = create_locked_conversion(tmp_path / "input")
+    arguments["checkpoint_location"] = None
+    with Loader(**arguments) as first, Loader(**arguments, seed=1) as second:
+        for batches in zip(first, second, strict=True):
+            assert all(batch.rows == list(map(str, batch.row_ids)) for batch in batches)

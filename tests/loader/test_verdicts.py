@@ -94,7 +94,7 @@ def test_an_intermittent_host_fault_costs_no_row(job, is_faulty):
 @pytest.mark.parametrize("mode", MODES, ids=str)
 @pytest.mark.parametrize("faulty_ranks", [{1}, {0, 1}], ids=str)
 def test_a_lasting_host_fault_raises_and_a_resume_is_exact(job, mode, faulty_ranks):
-    faulty = create_faulty_transform(lambda number: number > 200 // mode.get("thread_count", 1))
+    faulty = create_faulty_transform(lambda number: number > 200)
     healthy = create_faulty_transform(lambda _: False)
     transforms = [faulty if rank in faulty_ranks else healthy for rank in range(2)]
     with pytest.raises(ExactStreamError, match="CUDA error"):

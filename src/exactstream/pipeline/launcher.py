@@ -1,5 +1,6 @@
 """Decides where a loader's pipeline runs, and starts it there."""
 
+import logging
 import sys
 import tempfile
 from collections.abc import Callable
@@ -34,6 +35,8 @@ from exactstream.transform.pool_process import start_factory_process
 # on theirs start a process before that.
 _USUAL_LOCAL_REPLICA_COUNT = 8
 _MAX_RESIDENT_PICKLE_BYTES = 16 << 20
+
+logger = logging.getLogger(__name__)
 
 
 class StartedPipeline(NamedTuple):
@@ -79,6 +82,15 @@ class PipelineLauncher:
         if caller and (is_supported or process_count):
             self._pickled_caller = pickle_factories(caller) or b""
         needs_forks = caller and not self._pickled_caller
+        if needs_forks and self._uses_process and options.transform.thread_count > 1:
+            # Its threads would share a tokenizer's settings, and its forks would share no lock.
+            logger.warning(
+                "A plain callable runs in one thread, whatever thread_count=%d. For concurrent "
+                "calls, pass a TransformFactory of an importable module, or set process_count",
+                options.transform.thread_count,
+            )
+            transform_options = replace(options.transform, thread_count=1)
+            self._options = options = replace(options, transform=transform_options)
         # Only a pickle shows that two replicas have the same transform.
         self._sharing_count = 1 if needs_forks else replica_count
         try:
