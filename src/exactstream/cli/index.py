@@ -131,7 +131,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         type=parse_number,
         default=3600.0,
         metavar="SECONDS",
-        help="how long a rank waits while no other rank finishes a file (default: %(default)g)",
+        help="time without a finished task until ranks repeat slow ones (default: %(default)g)",
     )
     parser.add_argument(
         "--dry-run",

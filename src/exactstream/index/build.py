@@ -168,9 +168,10 @@ def build_index(
         max_temporary_bytes: The space in `TMPDIR` for the rows that await their shuffle, by default
             half of the free space. Rows that do not fit pass through `index_location`.
         rank: This caller's number among the `world_size` callers that share the work. All of them
-            return once rank 0 has published the index.
+            return once the index is published. Those that remain finish the work of the others.
         world_size: The number of callers. It is never read from the environment.
-        timeout_seconds: How long a rank waits while no other rank finishes a file.
+        timeout_seconds: How long a rank waits while no task finishes, before it repeats the tasks
+            of a rank that is alive. For one that is gone, it waits half as long, or 120 s at most.
         storage_options: Retry and connection settings for both locations.
         report_progress: Called with this rank's finished and total byte counts in each phase.
 
@@ -180,8 +181,8 @@ def build_index(
         DataError: A file is damaged or unsupported, a key is missing or repeated, an edited file
             may hold rows that a takedown erased, the previous build's file identities are lost, or
             the corpus has no rows.
-        CoordinationError: Other ranks did not finish in time, or a concurrent build published
-            another index at `index_location`, or a concurrent command deleted this one's objects.
+        CoordinationError: A concurrent build published another index at `index_location`, or a
+            concurrent command deleted this one's objects.
 
     Example:
         build_index("s3://corpus/web", "s3://corpus/web-index", pattern="**/*.jsonl.zst")

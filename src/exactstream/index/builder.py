@@ -1,9 +1,9 @@
-"""One rank's part in a build: its tasks of each phase, and on rank 0 the steps between them."""
+"""One rank's part in a build: its tasks of each phase, and as leader the steps between them."""
 
 import logging
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, closing, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
 
@@ -22,16 +22,19 @@ from exactstream.index.file_identity import PreviousFiles, mark_ambiguous_files,
 from exactstream.index.file_table import FileTable, IndexedFile, RowMove
 from exactstream.index.group_builder import GroupBuilder, count_bytes
 from exactstream.index.index_log import read_index_log
+from exactstream.index.kept_blocks import KeptBlocksTask
 from exactstream.index.key_columns import InvalidKeyError
 from exactstream.index.key_join import JoinTask, PartitionTask
 from exactstream.index.keyed_moves import KeyedMoveSearch
 from exactstream.index.layout import encode_object
+from exactstream.index.leases import list_leases
 from exactstream.index.lost_files import apply_confirmation, find_successor_ids, list_assumed_moves
 from exactstream.index.matched_rows import copy_match_objects
 from exactstream.index.moved_rows import MoveSearch
 from exactstream.index.origin_search import KeyTask, SearchTask
 from exactstream.index.previous_build import read_previous_files
 from exactstream.index.publish import publish_index
+from exactstream.index.rank_waiter import PromotionError, RankWaiter
 from exactstream.index.recovery import restore_tables
 from exactstream.index.retired_names import read_retired_names
 from exactstream.index.row_digests import ErasedContent, RowHasher
@@ -40,6 +43,7 @@ from exactstream.index.scan import (
     SCAN_DIRECTORY,
     Result,
     ScannedFile,
+    ScanTask,
     Task,
     TaskContext,
     TaskInputs,
@@ -56,14 +60,14 @@ from exactstream.index.sidecars import delete_incomplete_results, delete_unused_
 from exactstream.index.spool import can_share_spool, measure_available_bytes
 from exactstream.index.stored_samples import copy_samples
 from exactstream.index.takedown import erase_copied_rows
-from exactstream.index.task_runner import ReportProgress, TaskRunner
+from exactstream.index.task_runner import ReportProgress, TaskRunner, count_available_cores
 from exactstream.index.tombstone_list import is_file_erased, read_tombstones
 from exactstream.storage import Store, open_store
 from exactstream.storage.urls import copy_credentials
 
 logger = logging.getLogger(__name__)
 
-# What rank 0 sends to the others between the scan and the copy.
+# What the leader sends to the others between the scan and the copy.
 _PHASES: list[tuple[str, Any]] = [("keys", list[KeyTask]), ("searches", list[SearchTask])]
 _KEYED_PHASES: list[tuple[str, Any]] = [
     _PHASES[0],
@@ -77,7 +81,7 @@ class RankBuilder:
     """Runs the phases of `plan`: old digests, the scan, missing keys, their search, the copy.
 
     Attributes:
-        finished_names: The tasks that had finished before the plan was made.
+        finished_names: The tasks that had finished before the plan was made, or before a takeover.
     """
 
     plan: BuildPlan
@@ -105,15 +109,32 @@ class RankBuilder:
             self.index_store,
             self.finished_names,
         )
+        process_count = self.process_count or count_available_cores()
+        arguments = self.rank, self.world_size, self.timeout_seconds, process_count
+        self._waiter = RankWaiter(self.plan, self.index_store, *arguments, self._run_orphans)
+        self._previous_files: PreviousFiles | None = None
+        self._was_overtaken = False
 
     def run_build(self) -> None:
-        """Return once rank 0 has published the index."""
+        """Return once the index is published."""
+        with closing(self._waiter.leases):
+            try:
+                if not self._waiter.is_leader:
+                    return self._follow_build()
+            except PromotionError:
+                self._waiter.is_leader = True
+                self.finished_names |= distributed.list_finished_tasks(self.index_store)
+            return self._lead_build()
+
+    def _follow_build(self) -> None:
+        self._run_unless_published()
+        if not distributed.is_root_current(store := self.index_store):
+            self._wait_until(partial(distributed.is_root_current, store), [])
+        if self._was_overtaken:  # It has stored results after the leader's deletions.
+            self._delete_intermediate_objects()
+
+    def _lead_build(self) -> None:
         store = self.index_store
-        if self.rank:
-            self._run_unless_published()
-            if not distributed.is_root_current(store):
-                self._wait_until(partial(distributed.is_root_current, store), [])
-            return
         try:
             self._run_unless_published()
         except BaseException:
@@ -123,10 +144,14 @@ class RankBuilder:
                     self._delete_unused_sidecars()
             raise
         restore_tables(store)
-        store.delete_objects(distributed.list_scan_results(store))
-        self._delete_unused_sidecars()
+        self._delete_intermediate_objects()
         with suppress(DataError):  # A damaged build may read any of them.
             delete_abandoned_objects(store, self.inputs.storage_options)
+
+    def _delete_intermediate_objects(self) -> None:
+        store = self.index_store
+        store.delete_objects([*distributed.list_scan_results(store), *list_leases(store)])
+        self._delete_unused_sidecars()
 
     def _run_unless_published(self) -> None:
         try:
@@ -137,6 +162,7 @@ class RankBuilder:
             # A concurrent build deletes this one's intermediate objects when it has published.
             if not self._is_published() or self.plan.key == self.plan.replaced_key:
                 raise
+            self._was_overtaken = True
 
     def _delete_unused_sidecars(self) -> None:
         try:
@@ -152,29 +178,23 @@ class RankBuilder:
 
     def _run_phases(self) -> None:
         plan, store = self.plan, self.index_store
-        if self.rank == 0 and self.world_size > 1:
-            # An earlier run's stored error would end this one before `check_edited_files`.
-            store.delete_objects([f"{SCAN_DIRECTORY}/{plan.key}"])
+        if self.world_size > 1:
+            self._waiter.leases.start_renewals()
+            if self.rank == 0:
+                # An earlier run's stored error would end this one before `check_edited_files`.
+                store.delete_objects([f"{SCAN_DIRECTORY}/{plan.key}"])
         self._run_own_tasks(plan.digest_tasks)
-        # Rank 0 cannot publish, and so cannot delete a result, while this rank has a file to scan.
-        previous_files = PreviousFiles()
-        if self.rank == 0 or self._list_pending_tasks(plan.tasks):
-            self._wait_for_tasks(plan.digest_tasks)
-            with distributed.share_data_errors(plan, store, self.world_size):
-                previous_files = read_previous_files(plan.previous_build, plan.digest_tasks, store)
-            row_counts = previous_files.map_digests_to_row_counts()
-            erased = self._read_erased_content(previous_files)
-            self.inputs = self.inputs._replace(
-                previous_row_counts=row_counts,
-                erased_content=erased,
-                retired_names=read_retired_names(store),
-            )
+        if has_scans := bool(self._list_pending_tasks(plan.tasks)):
+            self._prepare_scan()
         with distributed.share_data_errors(plan, store, self.world_size, InvalidKeyError):
             if plan.group_lengths:
-                self._groups.scan_groups(self.inputs)
+                self._groups.scan_groups(self.inputs, is_alone=self.world_size == 1)
             else:
                 self._run_own_tasks(plan.tasks)
-        if self.rank == 0:
+        if has_scans and self.world_size > 1 and self._is_published():
+            self._was_overtaken = True
+        elif self._waiter.is_leader:
+            previous_files = self._prepare_scan()
             self._wait_for_tasks(plan.tasks)
             self._copy_and_publish(previous_files)
         else:
@@ -184,6 +204,41 @@ class RankBuilder:
             copy_tasks = self._copy_groups(self._receive_work("groups", list[GroupInput], tasks))
             self._wait_until(self._is_published, copy_tasks)
 
+    def _prepare_scan(self) -> PreviousFiles:
+        """Wait for the digests of the earlier files, and add what a scan needs to `inputs`."""
+        if self._previous_files is None:
+            plan, store = self.plan, self.index_store
+            self._wait_for_tasks(plan.digest_tasks)
+            with distributed.share_data_errors(plan, store, self.world_size):
+                previous = read_previous_files(plan.previous_build, plan.digest_tasks, store)
+            self.inputs = self.inputs._replace(
+                previous_row_counts=previous.map_digests_to_row_counts(),
+                erased_content=self._read_erased_content(previous),
+                retired_names=read_retired_names(store),
+            )
+            self._previous_files = previous
+        return self._previous_files
+
+    def _run_orphans(self, tasks: list[Task]) -> None:
+        """Run unfinished tasks of other ranks."""
+        plan, first, store = self.plan, tasks[0], self.index_store
+        if isinstance(first, ScanTask | KeptBlocksTask):
+            self._prepare_scan()
+        with distributed.share_data_errors(plan, store, self.world_size, InvalidKeyError):
+            if not (plan.group_lengths and isinstance(first, ScanTask | CopyTask)):
+                self._runner.start_phase(count_bytes([tasks]), count_bytes([tasks]))
+                self._runner.run_tasks(run_task, tasks, self.inputs)
+                return
+            (all_groups,), path = distributed.assign_groups(plan, 1), first.files[0].path
+            groups = [g for g in all_groups if any(task.files[0].path == path for task in g)]
+            names = distributed.list_finished_tasks(store)
+            changes: dict[str, Any] = {"groups": groups, "finished_names": names}
+            with closing(replace(self._groups, **changes)) as builder:
+                if isinstance(first, CopyTask):
+                    builder.copy_groups([first.source], self.inputs)
+                else:
+                    builder.scan_groups(self.inputs, is_alone=False, keeps_rows=False)
+
     def _copy_groups(self, groups: Sequence[GroupInput]) -> list[CopyTask]:
         """Run this rank's copy tasks, and return those of all ranks."""
         tasks = [task for group in groups for task in group.list_tasks()]
@@ -191,7 +246,6 @@ class RankBuilder:
             self._groups.copy_groups(groups, self.inputs)
         else:
             self._run_own_tasks(tasks)
-        self._runner.close()
         return tasks
 
     def _read_erased_content(self, previous: PreviousFiles) -> ErasedContent:
@@ -328,19 +382,19 @@ class RankBuilder:
         return f"{SCAN_DIRECTORY}/{compute_key(self.plan.key, task_names, phase)}"
 
     def _send_work(self, phase: str, items: Sequence[object]) -> None:
-        """Pass what rank 0 has planned for `phase` to the other ranks."""
+        """Pass what the leader has planned for `phase` to the other ranks."""
         if self.world_size > 1:
             self.index_store.write_object(self._get_work_name(phase), encode_object(items))
 
     def _receive_work(
         self, phase: str, item_type: type[list[Result]], earlier_tasks: Sequence[Task]
     ) -> list[Result]:
-        """Wait for `_send_work`. Return no items once rank 0 has published the index."""
+        """Wait for `_send_work`. Return no items once the index is published."""
         items, name = list[Result](), self._get_work_name(phase)
 
         def read_items() -> bool:
             try:
-                items.extend(read_task_results(name, self.index_store, item_type))
+                items[:] = read_task_results(name, self.index_store, item_type)
             except CoordinationError:
                 return self._is_published()
             return True
@@ -354,21 +408,27 @@ class RankBuilder:
     def _wait_for_tasks(self, tasks: Sequence[Task]) -> None:
         if names := {task.name for task in tasks}:
             store = self.index_store
-            self._wait_until(lambda: names <= distributed.list_finished_tasks(store), tasks)
+
+            def is_done() -> bool:
+                if names <= distributed.list_finished_tasks(store):
+                    return True
+                if self._is_published():  # `_run_unless_published` accepts this.
+                    raise CoordinationError("another rank has published this build")
+                return False
+
+            self._wait_until(is_done, tasks)
 
     def _wait_until(self, is_done: Callable[[], bool], tasks: Sequence[Task]) -> None:
         if self.world_size > 1:
-            distributed.wait_for_ranks(
-                is_done, self.plan, tasks, self.index_store, self.world_size, self.timeout_seconds
-            )
+            self._waiter.wait_until(is_done, tasks)
 
     def _list_pending_tasks(self, tasks: Sequence[Task]) -> list[Task]:
-        own_tasks = distributed.assign_tasks(self.plan, tasks, self.world_size)[self.rank]
+        own_tasks = distributed.list_own_tasks(self.plan, tasks, self.rank, self.world_size)
         return [task for task in own_tasks if task.name not in self.finished_names]
 
     def _run_own_tasks(self, all_tasks: Sequence[Task]) -> None:
         if all_tasks:
-            tasks = distributed.assign_tasks(self.plan, all_tasks, self.world_size)[self.rank]
+            tasks = distributed.list_own_tasks(self.plan, all_tasks, self.rank, self.world_size)
             pending_tasks = self._list_pending_tasks(all_tasks)
             self._runner.start_phase(count_bytes([tasks]), count_bytes([pending_tasks]))
             self._runner.run_tasks(run_task, pending_tasks, self.inputs)

@@ -4,24 +4,33 @@ from __future__ import annotations
 
 import heapq
 import re
-import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
-from itertools import accumulate, chain, pairwise
-from typing import cast
+from itertools import accumulate, pairwise
+from typing import NamedTuple, cast
 
 from exactstream.errors import ConfigurationError, CoordinationError, DataError, format_message
 from exactstream.index.build_plan import BuildPlan
 from exactstream.index.index_log import read_index_log
-from exactstream.index.layout import decode_object, encode_object
+from exactstream.index.layout import encode_object
 from exactstream.index.reader import read_root
 from exactstream.index.scan import SCAN_DIRECTORY, ScanTask, Task
 from exactstream.index.shuffled.objects import list_finished_block_tables
 from exactstream.index.shuffled.writer import CopyTask
 from exactstream.storage import Store
 
-_FIRST_POLL_SECONDS = 0.05
-_MAX_POLL_SECONDS = 10.0
+
+class Unit(NamedTuple):
+    """The tasks of one phase that another rank can take over together: one, or a group's."""
+
+    tasks: list[Task]
+    task_names: list[str]
+    owner: int
+    is_group: bool
+
+    @property
+    def name(self) -> str:
+        return self.task_names[0]
 
 
 def _balance_loads(byte_counts: Sequence[int], world_size: int) -> list[int]:
@@ -44,22 +53,27 @@ def assign_groups(plan: BuildPlan, world_size: int) -> list[list[Sequence[ScanTa
     return assignments
 
 
-def assign_tasks(plan: BuildPlan, tasks: Sequence[Task], world_size: int) -> list[list[Task]]:
-    """Return each rank's share of the tasks of one phase."""
-    if plan.group_lengths and tasks and isinstance(tasks[0], ScanTask | CopyTask):
-        owners = {
-            file.path: rank
-            for rank, groups in enumerate(assign_groups(plan, world_size))
-            for task in chain(*groups)
-            for file in task.files
-        }
-        ranks = [owners[task.files[0].path] for task in tasks]
-    else:
+def divide_units(plan: BuildPlan, tasks: Sequence[Task], world_size: int) -> list[Unit]:
+    """Return the units of the tasks of one phase."""
+    if not (plan.group_lengths and tasks and isinstance(tasks[0], ScanTask | CopyTask)):
         ranks = _balance_loads([task.byte_count for task in tasks], world_size)
-    assignments: list[list[Task]] = [[] for _ in range(world_size)]
-    for task, rank in zip(tasks, ranks, strict=True):
-        assignments[rank].append(task)
-    return assignments
+        return [Unit([t], [t.name], rank, False) for t, rank in zip(tasks, ranks, strict=True)]
+    units, units_by_path = list[Unit](), dict[str, Unit]()
+    for rank, groups in enumerate(assign_groups(plan, world_size)):
+        for group in groups:
+            units.append(unit := Unit([], [], rank, True))
+            units_by_path |= {task.files[0].path: unit for task in group}
+    for task in tasks:
+        (unit := units_by_path[task.files[0].path]).tasks.append(task)
+        unit.task_names.append(task.name)
+    return [unit for unit in units if unit.tasks]
+
+
+def list_own_tasks(
+    plan: BuildPlan, tasks: Sequence[Task], rank: int, world_size: int
+) -> list[Task]:
+    units = divide_units(plan, tasks, world_size)
+    return [task for unit in units if unit.owner == rank for task in unit.tasks]
 
 
 def list_scan_results(store: Store) -> set[str]:
@@ -119,44 +133,3 @@ def share_data_errors(
         if world_size > 1:
             store.write_object(f"{SCAN_DIRECTORY}/{plan.key}", encode_object(format_message(error)))
         raise
-
-
-def wait_for_ranks(
-    is_done: Callable[[], bool],
-    plan: BuildPlan,
-    tasks: Sequence[Task],
-    store: Store,
-    world_size: int,
-    timeout_seconds: float,
-) -> None:
-    """Poll `is_done`. Raises if another rank failed, or no task finished for `timeout_seconds`."""
-    failure_name = f"{SCAN_DIRECTORY}/{plan.key}"
-    finished_names = list_finished_tasks(store)
-    deadline = time.monotonic() + timeout_seconds
-    poll_seconds = _FIRST_POLL_SECONDS
-    while not is_done():
-        with suppress(FileNotFoundError):
-            raise DataError(decode_object(store.read_object(failure_name), str, failure_name))
-        if time.monotonic() > deadline:
-            previous_names, finished_names = finished_names, list_finished_tasks(store)
-            if finished_names == previous_names:
-                assignments = assign_tasks(plan, tasks, world_size)
-                raise _create_timeout_error(assignments, finished_names, timeout_seconds)
-            deadline = time.monotonic() + timeout_seconds
-        time.sleep(poll_seconds)
-        poll_seconds = min(poll_seconds * 1.1, _MAX_POLL_SECONDS)
-
-
-def _create_timeout_error(
-    assignments: list[list[Task]], finished_names: set[str], timeout_seconds: float
-) -> CoordinationError:
-    missing_ranks = [
-        rank
-        for rank, assigned_tasks in enumerate(assignments)
-        if any(task.name not in finished_names for task in assigned_tasks)
-    ]
-    return CoordinationError(
-        f"indexing made no progress for timeout_seconds={timeout_seconds:g} while waiting for "
-        f"ranks {missing_ranks or [0]}. All ranks must see the same files and use the same "
-        "options. Finished files are kept for the next run"
-    )

@@ -55,18 +55,22 @@ class GroupBuilder:
     runner: TaskRunner
     store: Store
     finished_names: set[str]
-    _spool: Spool = field(default_factory=Spool)
+    _spool: Spool = field(default_factory=Spool, init=False)
 
     def close(self) -> None:
         """Delete the spooled rows."""
         self._spool.close()
         self._spool = Spool()
 
-    def scan_groups(self, inputs: TaskInputs) -> None:
-        """Scan all groups. Copy all waves but the last, if they depend on no other file."""
+    def scan_groups(self, inputs: TaskInputs, is_alone: bool, keeps_rows: bool = True) -> None:
+        """Scan all groups, and copy those that depend on no other file.
+
+        The only rank of a build leaves its last wave for later, in case the build is refused.
+        Without `keeps_rows`, a wave that is not copied is not spooled either.
+        """
         is_copying = self.plan.previous_build is None
         waves = self._divide_groups(self.groups, _MAX_WAVE_BYTES if is_copying else None)
-        copied_byte_count = sum(map(count_bytes, waves[:-1])) * is_copying
+        copied_byte_count = sum(map(count_bytes, waves[: len(waves) - is_alone])) * is_copying
         pending_byte_count = count_bytes(map(self._list_pending_tasks, self.groups))
         self.runner.start_phase(
             count_bytes(self.groups) + copied_byte_count, pending_byte_count + copied_byte_count
@@ -77,16 +81,17 @@ class GroupBuilder:
             if COMPRESSED_SIZE_RATIO * count_bytes(wave) >= self.max_temporary_bytes:
                 self.runner.run_tasks(run_task, tasks, inputs)
             else:
-                is_spooled = is_copying or wave is waves[-1]
+                is_spooled = is_copying or (keeps_rows and wave is waves[-1])
                 spool_tasks = [SpoolTask(task, self.plan.options.columns, "", 0) for task in tasks]
                 self._run_spool_tasks(spool_tasks, wave if is_spooled else (), inputs)
-            if is_copying and wave is not waves[-1]:
+            if is_copying and not (is_alone and wave is waves[-1]):
                 sources = self._plan_independent_groups(wave)
                 if is_copying := bool(sources):
                     manifests = [GroupManifest(source.group, source.files) for source in sources]
                     write_group_manifests(manifests, self.store)
                     self.runner.report_bytes(count_bytes(wave) - self._count_pending_bytes(sources))
                     self._copy_wave(wave, sources, inputs)
+                    self.close()
 
     def copy_groups(self, sources: Sequence[GroupInput], inputs: TaskInputs) -> None:
         """Copy those of `sources` that are this rank's, beginning with the spooled ones."""

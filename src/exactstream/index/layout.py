@@ -23,6 +23,7 @@ BACKUP_NAME = "exactstream-backup"
 COPY_DIRECTORY = "copies"
 SIDECAR_DIRECTORY = "sidecars"
 KEY_DIRECTORY = "keys"
+LEASE_DIRECTORY = "leases"
 MATCH_DIRECTORY = "matches"
 TOMBSTONES_NAME = "exactstream-tombstones"
 LOG_DIRECTORY = "exactstream-log"
@@ -31,6 +32,7 @@ INDEX_OBJECT_PATH = re.compile(
     rf"|{COPY_DIRECTORY}/[0-9a-f]{{32}}/(\d+(\.blocks)?|files)"
     rf"|({KEY_DIRECTORY}|samples)/[0-9a-f]{{16}}|{MATCH_DIRECTORY}/[0-9a-f]{{16}}(-backup)?"
     rf"|{LOG_DIRECTORY}/[\w-]+|tables/[0-9a-f]{{32}}/backup-[0-9a-f]{{16}}"
+    rf"|{LEASE_DIRECTORY}/[0-9a-f]{{32}}"
     rf"|{BACKUP_NAME}|{TOMBSTONES_NAME}(-backup)?|exactstream-takedown-lock)\Z"
 )
 

@@ -44,7 +44,7 @@ class TaskRunner(ExitStack):
     def run_tasks(self, run: RunTask, tasks: Sequence[Task], inputs: TaskInputs) -> list[Any]:
         """Return the results of the picklable function `run`, in any order."""
         is_small = len(tasks) < _MIN_TASK_COUNT_FOR_PROCESSES
-        process_count = self._process_count or (1 if is_small else _count_available_cores())
+        process_count = self._process_count or (1 if is_small else count_available_cores())
         if (process_count := min(process_count, len(tasks))) <= 1:
             context = TaskContext(inputs, *self._stores, self.report_bytes)
             return [run(task, context) for task in tasks]
@@ -55,7 +55,7 @@ class TaskRunner(ExitStack):
         )
 
 
-def _count_available_cores() -> int:
+def count_available_cores() -> int:
     if hasattr(os, "sched_getaffinity"):
         return len(os.sched_getaffinity(0))
     return os.cpu_count() or 1
