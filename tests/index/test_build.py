@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 from exactstream import ExactStreamError, build_index
-from exactstream.errors import ConfigurationError, CoordinationError, DataError
+from exactstream.errors import ConfigurationError, DataError
 from exactstream.index import open_index
 from exactstream.index.layout import ROOT_NAME
 from exactstream.storage.posix import PosixStore
@@ -190,9 +190,9 @@ def test_failed_rebuild_keeps_the_old_index_and_no_stale_result(tmp_path, monkey
     assert read_all_rows(tmp_path / "index") == [{"a": 1}, {"a": 3}]
 
 
-def test_timeout_names_the_missing_ranks(tmp_path, data_directory):
-    with pytest.raises(CoordinationError, match=r"ranks \[1, 2\]"):
-        build_index(data_directory, tmp_path, world_size=3, timeout_seconds=0)
+def test_rank_builds_the_shares_of_missing_ranks(tmp_path, data_directory):
+    summary = build_index(data_directory, tmp_path / "index", world_size=3, timeout_seconds=0)
+    assert summary.fingerprint == build_index(data_directory, tmp_path / "alone").fingerprint
 
 
 def test_damaged_file_fails_every_rank(tmp_path):
