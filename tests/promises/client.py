@@ -287,7 +287,8 @@ def compute_batch_size(job, arguments):
 
 
 def run_worker(arguments):
-    """Run one worker. SIGUSR1 cuts its connections, and SIGTERM calls `request_stop`."""
+    """SIGUSR1 cuts the connections, SIGHUP stalls the loop, and SIGTERM calls `request_stop`."""
+    signal.signal(signal.SIGHUP, lambda *_: time.sleep(1.5))
     signal.signal(signal.SIGUSR1, cut_connections)
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (MAX_OPEN_FILE_COUNT, hard_limit))

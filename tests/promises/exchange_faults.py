@@ -20,7 +20,7 @@ EXCHANGE_LAUNCH_OPTIONS = dict.fromkeys(
         "request_stop_before_fetch",
     ),
     PROXIED,
-)
+) | {"stall_training_loop": DEFAULTS}
 
 
 def draw_balance(generator, is_packed, needs_moves):
@@ -97,6 +97,13 @@ class ExchangeFaults:
         launch.wait_for_steps(15)
         self.generator.choice(launch.processes[:3]).kill()
         self.record_exit_time(launch)
+
+    def stall_training_loop(self, launch):
+        """The other ranks run ahead, and need items that this one has not prefetched."""
+        for _ in range(3):
+            self.generator.choice(launch.processes).send_signal(signal.SIGHUP)
+            launch.wait_for_steps(12)
+        self.record_survival(launch)
 
     def request_stop_before_fetch(self, launch):
         self.start_peer_fault(launch, "drop", self.generator.choice(["all", "0"]))
