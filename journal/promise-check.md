@@ -35,7 +35,7 @@ outside the test suite. "Programs" is `program_campaign`, "files" is `file_varia
 | 8 | A storage fault, timeout or memory error makes no row bad. | `gap`, `bad_row_entry` |
 | 9 | A superseded run cannot change what a resume reads. | `resume` |
 | 10 | A row ID is the row's index in the sorted files, and the content is that row's. | `content` |
-| 11 | Offset n comes from split `n % S`, and split s goes to rank `s % W`. | `round_order`, `split_owner` |
+| 11 | Offset n comes from split `n % S`, and goes to the rank that the assignment names. | `round_order`, and [the check of the exchange](exchange-check.md) |
 | 12 | A batch's counts, epoch and `is_last_in_epoch` are true and equal on all ranks. | `batch_fields` |
 | 13 | A checkpoint has rank 0's metadata, its parent and its run's settings, and nothing prefetched. | `checkpoint_fields`, `bad_row_count` |
 | 14 | `drop_last` drops less than a step, and reports those rows. | `drop_last`, `gap` |

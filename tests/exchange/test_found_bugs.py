@@ -1,4 +1,4 @@
-"""Cases that an independent check of the exchange has found. An open bug has a strict xfail."""
+"""Cases that an independent check of the exchange has found."""
 
 import json
 import threading
@@ -15,10 +15,6 @@ from tests.support.loader_jobs import create_corpus, run_ranks
 
 ENTRY_FIELDS = ("row_ids", "split_ids", "slots", "digests")
 SHORT_TIMEOUT = LoaderOptions(timeouts=TimeoutOptions(peer_seconds=5))
-
-
-def mark_known_issue(reason, raises=AssertionError):
-    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
 
 
 @pytest.fixture
