@@ -176,3 +176,26 @@ def test_backup_with_a_newer_hint_resumes_after_its_deletion(arguments, tmp_path
         train_steps(arguments, 1, checkpoint_location=backup)
     path.unlink()
     assert train_steps(arguments, 1, checkpoint_location=backup).step == checkpoint.step + 1
+
+
+@pytest.mark.parametrize("is_remote", [False, True])
+def test_many_bad_row_objects_are_listed_in_ranges(request, tmp_path, monkeypatch, is_remote):
+    location = request.getfixturevalue("bucket").url if is_remote else tmp_path
+    store = open_store(location)
+    monkeypatch.setattr(bad_row_check, "_NAMES_PER_RANGE", 2)
+    run_log = start_run(store)
+    entries = [commit_step(run_log, step) for step in (1, 2, 3, 4, 5, 6, 40, 41, 100)]
+    assert entries[-1].bad_row_object_count == len(entries)
+    assert redact_location(store, lambda row: row.row_id == 3).changed_names
+    with monkeypatch.context() as patches:
+        patches.setattr(store, "list_objects", list_objects := Mock(wraps=store.list_objects))
+        assert bad_row_check.check_segment_names(store, entries[4]).name_count == len(entries)
+        assert not list_objects.called
+    for entry in entries[:2] + entries[3:]:
+        data = store.read_object(name := entry.bad_row_segment.name)
+        store.delete_objects([name])
+        with pytest.raises(DamagedCheckpointError, match=entry.checkpoint_id):
+            start_run(store)
+        store.write_object(name, data)
+    monkeypatch.setattr(store, "poll_names", lambda *_: [])  # As after a gateway's error page.
+    assert commit_step(start_run(store), 101).bad_row_object_count == len(entries) + 1

@@ -1,8 +1,9 @@
 """Checks at a resume that a location still has the bad-row objects of a checkpoint's ancestry."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterator
 from functools import reduce
 from operator import xor
+from typing import NamedTuple
 
 import xxhash
 
@@ -15,11 +16,20 @@ from exactstream.errors import DamagedCheckpointError
 from exactstream.storage import Store
 
 _REMEDY = f"Restore it, or roll back to a checkpoint before the one in its name. {LOSS_REMEDY}"
+_NAMES_PER_RANGE = 800  # A page has 1,000, so a range with somewhat more still takes one request.
 
 
-def compute_name_digest(segment_names: Iterable[str]) -> int:
-    """Return the XOR of the names' hashes, which a commit extends without the earlier names."""
-    return reduce(xor, (xxhash.xxh32_intdigest(name.encode()) for name in segment_names), 0)
+class SegmentSummary(NamedTuple):
+    """The XOR of the hashes of segment names, which a commit extends without the earlier names."""
+
+    digest: int = 0
+    name_count: int = 0
+
+    def add_names(self, segment_names: Collection[str]) -> "SegmentSummary":
+        hashes = map(xxhash.xxh32_intdigest, map(str.encode, segment_names))
+        return SegmentSummary(
+            reduce(xor, hashes, self.digest), self.name_count + len(segment_names)
+        )
 
 
 def check_last_segment(store: Store, entry: CheckpointEntry) -> None:
@@ -31,22 +41,30 @@ def check_last_segment(store: Store, entry: CheckpointEntry) -> None:
             raise DamagedCheckpointError(f"{error}. {_REMEDY}") from None
 
 
-def check_segment_names(store: Store, entry: CheckpointEntry) -> int:
-    """Raise if a segment of an ancestor is missing. Return the digest of all stored segments.
+def check_segment_names(store: Store, entry: CheckpointEntry) -> SegmentSummary:
+    """Raise if a segment of an ancestor is missing. Return the summary of all stored segments.
 
     A listing that matches `entry.bad_row_name_digest` proves that none is. Otherwise this reads the
     whole log, as it does after a late write of a superseded run and for an earlier format.
     """
     if not entry.bad_row_count:
-        return 0
+        return SegmentSummary()
     last_number = names.parse_record_number(entry.manifest.name) or 0
     stored_names: set[str] = set()
-    for prefix in ("", names.REDACTED_PREFIX):  # A takedown moves segments in this direction.
-        infos = store.list_objects(prefix + names.BAD_ROW_DIRECTORY)
-        stored_names.update(i.name.removeprefix(prefix) for i in infos if names.is_own_name(i.name))
-        earlier = (n for n in stored_names if (names.parse_record_number(n) or 0) <= last_number)
-        if compute_name_digest(earlier) == entry.bad_row_name_digest:
-            return compute_name_digest(stored_names)
+    later_names: set[str] = set()
+    earlier = SegmentSummary()
+    for listed_names in _iterate_listings(store, entry):
+        new_names = {name.removeprefix(names.REDACTED_PREFIX) for name in listed_names}
+        earlier_names = []
+        for name in new_names - stored_names:
+            if (number := names.parse_record_number(name)) is not None:
+                stored_names.add(name)
+                if number <= last_number:
+                    earlier_names.append(name)
+                else:
+                    later_names.add(name)
+        if (earlier := earlier.add_names(earlier_names)).digest == entry.bad_row_name_digest:
+            return earlier.add_names(later_names)
     try:
         lineage = CheckpointHistory(read_records(store)).list_lineage(entry)
     except DamagedCheckpointError:  # A resume needs no earlier record.
@@ -58,4 +76,17 @@ def check_segment_names(store: Store, entry: CheckpointEntry) -> int:
             except DamagedCheckpointError as error:
                 raise DamagedCheckpointError(f"{error}. {_REMEDY}") from None
             stored_names.add(segment.name)
-    return compute_name_digest(stored_names)
+    return SegmentSummary().add_names(stored_names)
+
+
+def _iterate_listings(store: Store, entry: CheckpointEntry) -> Iterator[list[str]]:
+    """Yield listings of segment names, the fastest first. The digest reveals an incomplete one."""
+    # A takedown moves segments from the first directory to the second.
+    directories = (names.BAD_ROW_DIRECTORY, names.REDACTED_PREFIX + names.BAD_ROW_DIRECTORY)
+    if (range_count := -(-entry.bad_row_object_count // _NAMES_PER_RANGE)) > 1:
+        steps = (entry.step * index // range_count for index in range(1, range_count))
+        boundaries = {f"{directories[0]}/{names.format_step(step)}" for step in steps}
+        yield store.poll_names(directories[0], sorted(boundaries))
+        yield store.poll_names(directories[1])
+    for directory in directories:
+        yield [info.name for info in store.list_objects(directory)]

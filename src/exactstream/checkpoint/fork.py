@@ -8,7 +8,7 @@ from contextlib import closing, suppress
 from msgspec.structs import replace
 
 from exactstream.checkpoint import names
-from exactstream.checkpoint.bad_row_check import compute_name_digest
+from exactstream.checkpoint.bad_row_check import SegmentSummary
 from exactstream.checkpoint.bad_rows import iterate_chunks
 from exactstream.checkpoint.branch_selection import BranchSelector
 from exactstream.checkpoint.encoding import PendingObjects
@@ -295,6 +295,7 @@ def _copy_checkpoint(
         target.write_object(name, source.read_object(name))
     _copy_file_tables(source, fingerprints, target)
     copy_takedown_records(source, target)
+    summary = SegmentSummary().add_names([segment.name] if segment else [])
     entry = replace(
         entry,
         parent_id=None,
@@ -303,7 +304,8 @@ def _copy_checkpoint(
         manifest=reference,
         bad_row_segment=segment,
         earlier_bad_row_segment=None,
-        bad_row_name_digest=compute_name_digest([segment.name] if segment else []),
+        bad_row_name_digest=summary.digest,
+        bad_row_object_count=summary.name_count,
     )
     exclusion_reference = write_exclusions(target, None, exclusions)
     return ForkRecord(

@@ -29,7 +29,12 @@ _CHECKPOINT_ID = re.compile(r"[0-9]+-([0-9]{1,12})-[0-9]+-[^-/]+")
 
 def create_checkpoint_id(step: int, record_number: int, attempt: int, writer_id: str) -> str:
     """Return an ID that no other writer or attempt uses. `record_number` ends the log so far."""
-    return f"{step:08d}-{record_number}-{attempt}-{writer_id[:6]}"
+    return f"{format_step(step)}-{record_number}-{attempt}-{writer_id[:6]}"
+
+
+def format_step(step: int) -> str:
+    """Return the start of the IDs of the checkpoints at `step`."""
+    return f"{step:08d}"
 
 
 def parse_record_number(name: str) -> int | None:

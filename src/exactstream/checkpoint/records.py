@@ -106,6 +106,7 @@ class CheckpointEntry(Struct, frozen=True):
     # Of the bad-row objects up to this checkpoint, on any branch. None before format 4.
     bad_row_name_digest: int | None = None
     schedule_step: int | None = None
+    bad_row_object_count: int = 0  # The names in `bad_row_name_digest`. 0 before format 5.
 
     @property
     def last_bad_row_segment(self) -> ObjectReference | None:

@@ -10,9 +10,9 @@ from functools import partial
 from msgspec.structs import replace
 
 from exactstream.checkpoint.bad_row_check import (
+    SegmentSummary,
     check_last_segment,
     check_segment_names,
-    compute_name_digest,
 )
 from exactstream.checkpoint.bad_rows import BadRowChunk
 from exactstream.checkpoint.corpora import (
@@ -126,7 +126,7 @@ class RunLog:
         self._has_exclusions_for_replaced_build = False  # New ones, which no record has yet.
         self._resumption: Resumption | None = None
         self._uncommitted_chunks: list[BadRowChunk] = []
-        self._bad_row_name_digest = 0
+        self._segment_summary = SegmentSummary()
         self._attempt_count = 0
         self._retained: RetainedCheckpoints | None = None
         self._hint_number = 0  # The last that this run has written.
@@ -438,7 +438,7 @@ class RunLog:
                     self._advance_to_record(record, is_starting=is_starting)
             else:
                 return self._resume_manifest(entry, manifest)
-        self._resumption, self._bad_row_name_digest = None, 0
+        self._resumption, self._segment_summary = None, SegmentSummary()
         recorded = read_exclusions(self.store, self._find_exclusion_record())
         settings, self._exclusions = extend_exclusions(
             self.store, self._run.settings, recorded, self._run.corpora
@@ -464,7 +464,7 @@ class RunLog:
         return manifests[0]
 
     def _check_segment_names(self, entry: CheckpointEntry) -> None:
-        self._bad_row_name_digest = check_segment_names(self.store, entry)
+        self._segment_summary = check_segment_names(self.store, entry)
 
     def _select_entry(self) -> CheckpointEntry | None:
         self._check_predecessor(self._last)
@@ -527,7 +527,7 @@ class RunLog:
             self._may_have_unused_manifests = True
             raise
         self._changes = [last_change]
-        self._bad_row_name_digest ^= compute_name_digest([segment.name] if segment else [])
+        self._segment_summary = self._segment_summary.add_names([segment.name] if segment else [])
         parent = self._last.latest if self._last else None
         new_bad_row_count = sum(chunk.row_count + chunk.dropped_row_count for chunk in chunks)
         return CheckpointEntry(
@@ -548,6 +548,7 @@ class RunLog:
             skips=self._resumption.list_checkpoint_skips(state) if self._resumption else (),
             has_ended=state.has_ended,
             earlier_bad_row_segment=parent.last_bad_row_segment if parent else None,
-            bad_row_name_digest=self._bad_row_name_digest,
+            bad_row_name_digest=self._segment_summary.digest,
+            bad_row_object_count=self._segment_summary.name_count,
             schedule_step=find_next_schedule_step(run.settings, state),
         )

@@ -2,7 +2,7 @@
 
 import math
 import os
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol, TypeAlias
 
@@ -193,6 +193,13 @@ class Store(Protocol):
 
     def poll_objects(self, prefix: str) -> list[ObjectVersion]:
         """Like `list_object_versions` with fewer requests, but a fault may omit objects."""
+
+    def poll_names(self, directory: str, boundaries: Sequence[str] = ()) -> list[str]:
+        """Return the names of the objects in `directory`, in any order. A fault may omit some.
+
+        A bucket's ranges between `boundaries`, which are ascending names in `directory`, are listed
+        concurrently. Each costs at least one request, and a request returns up to 1,000 names.
+        """
 
     def is_empty(self) -> bool:
         """Return whether one request shows that the location has no objects. This is a hint."""

@@ -6,7 +6,7 @@ import os
 import re
 import stat
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import PurePath
@@ -185,6 +185,19 @@ class PosixStore(RetryingStore):
             with suppress(TransientError):
                 self.watchdog.run_read(partial(_revalidate_parent, self._get_path(prefix)))
         return objects
+
+    def poll_names(self, directory: str, boundaries: Sequence[str] = ()) -> list[str]:
+        def add_names(names: list[str]) -> None:
+            with suppress(FileNotFoundError), os.scandir(self._get_path(directory)) as entries:
+                names.extend(f"{directory}/{entry.name}" for entry in entries if entry.is_file())
+
+        def list_names() -> list[str]:
+            self._count_request()
+            names: list[str] = []
+            self.watchdog.run_read(partial(add_names, names), names)
+            return names
+
+        return self._run_with_retries("list", directory, list_names)
 
     def _list_directory(self, prefix: str, *, walk_count: int) -> list[ObjectVersion]:
         prefix = prefix.removesuffix("/")

@@ -3,7 +3,7 @@
 import os
 import re
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from contextvars import copy_context
 from functools import partial
 from itertools import pairwise
@@ -22,7 +22,7 @@ from exactstream.storage.base import (
 from exactstream.storage.client import Backend, get_client
 from exactstream.storage.hedging import RequestRunner
 from exactstream.storage.location_config import select_location_options
-from exactstream.storage.remote_listing import ListingCheck, list_keys
+from exactstream.storage.remote_listing import ListingCheck, list_key_range, list_keys
 from exactstream.storage.retry import Result, RetryingStore, TransientError
 from exactstream.storage.urls import parse_url
 from exactstream.storage.write_check import confirm_write
@@ -42,6 +42,7 @@ _UPLOAD_CONCURRENCY = 4
 # An upload request may take one more request_timeout_seconds for each this many bytes.
 _UPLOAD_BYTES_PER_TIMEOUT = 256 << 10
 _UPLOAD_TIMEOUT_GROWTH_FACTOR = 4
+_MAX_LISTING_THREAD_COUNT = 128
 _DELETE_BATCH_SIZE = 256  # The limit of Azure. S3 allows 1,000.
 
 
@@ -129,6 +130,24 @@ class RemoteStore(RetryingStore):
 
     def poll_objects(self, prefix: str) -> list[ObjectVersion]:
         return self._list_directory(prefix, confirms_end=False)
+
+    def poll_names(self, directory: str, boundaries: Sequence[str] = ()) -> list[str]:
+        directory_key = f"{self._get_key(directory)}/"
+
+        def list_range(keys: tuple[str | None, str | None]) -> list[str]:
+            request = partial(
+                list_key_range, self._client.multi_request_backend, directory_key, *keys
+            )
+            return self._run_request("list", directory, request)
+
+        has_offsets = self.url.service in ("s3", "gcs")
+        ranges = list(
+            pairwise([None, *map(self._get_key, boundaries if has_offsets else ()), None])
+        )
+        key_lists = map_requests(
+            list_range, ranges, is_concurrent=True, max_thread_count=_MAX_LISTING_THREAD_COUNT
+        )
+        return [key.removeprefix(self.url.key_prefix) for keys in key_lists for key in keys]
 
     def is_empty(self) -> bool:
         def request_first_key() -> bool:

@@ -8,6 +8,7 @@ the store's.
 from collections.abc import Callable
 from contextlib import closing
 from functools import partial
+from itertools import takewhile
 from typing import Any, NamedTuple
 
 from exactstream.storage import client_errors
@@ -19,6 +20,7 @@ from exactstream.storage.s3_config import TRANSIENT_STATUS_CODES, S3Settings
 from exactstream.storage.urls import StoreUrl
 
 _PAGE_SIZE = 1000
+_RANGE_CHUNK_SIZE = 100  # It divides `_PAGE_SIZE`, so that no chunk needs two pages.
 _ABSENT_NAME = ".exactstream-absent"
 _ERROR_MESSAGE = "a page of the listing was not the store's answer"
 
@@ -33,6 +35,15 @@ def list_keys(
         for page in pages
         for entry in page
     ]
+
+
+def list_key_range(
+    backend: Backend, directory_key: str, offset: str | None, last_key: str | None
+) -> list[str]:
+    """Return the keys after `offset` and up to `last_key`, without requesting a later page."""
+    chunks = backend.list(directory_key, offset=offset, chunk_size=_RANGE_CHUNK_SIZE)
+    keys = (entry["path"] for chunk in chunks for entry in chunk)
+    return list(keys if last_key is None else takewhile(last_key.__ge__, keys))
 
 
 class ListingCheck(NamedTuple):
