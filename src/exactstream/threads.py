@@ -145,6 +145,11 @@ class DaemonThreadPool:
         """Running tasks finish in the background, and their threads then cancel the queued ones."""
         with self._lock:
             self._is_closed = True
+            self.end_idle_threads()
+
+    def end_idle_threads(self) -> None:
+        with self._lock:
+            self._unstarted_count += len(self._idle_inboxes)
             while self._idle_inboxes:
                 self._idle_inboxes.pop().put(None)
 

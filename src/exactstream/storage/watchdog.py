@@ -1,5 +1,6 @@
 """Times out the system calls of a hung file system, such as a hard NFS mount without its server."""
 
+import os
 import sys
 import threading
 from collections.abc import Callable, Sized
@@ -14,6 +15,17 @@ from exactstream.storage.wait_clock import poll_future, read_wait_clock
 from exactstream.threads import DaemonThreadPool
 
 _MIN_WRITE_BYTES_PER_SECOND = 1 << 20  # `fsync` reports no progress.
+# All stores share it, so that a loader's threads do not grow with its sources.
+_pool = DaemonThreadPool(None, "file-read")
+
+
+def _replace_pool() -> None:
+    """A fork has none of the pool's threads, and perhaps its held lock."""
+    global _pool
+    _pool = DaemonThreadPool(None, "file-read")
+
+
+os.register_at_fork(after_in_child=_replace_pool)
 
 
 class Watchdog:
@@ -24,11 +36,15 @@ class Watchdog:
         self.timeout_seconds = options.retry_timeout_seconds + options.request_timeout_seconds
         self.timeout_message = f"the file system did not answer in {self.timeout_seconds:g} s"
         self._closed = closed
-        self._pool = DaemonThreadPool(None, "file-read")
         self._abandoned_writes: set[Future[Any]] = set()
 
     def close(self) -> None:
-        self._pool.close()
+        _pool.end_idle_threads()
+
+    def _submit_task(self, function: Callable[[], Result]) -> Future[Result]:
+        if self._closed.is_set():
+            raise TransientError("the store is closed")
+        return _pool.submit_task(function)
 
     def run_read(
         self, read: Callable[[], Result], results: Sized = (), timeout_seconds: float | None = None
@@ -37,11 +53,11 @@ class Watchdog:
         if sys.is_finalizing():  # No other thread runs anymore.
             return read()
         try:
-            future = self._pool.submit_task(read)
+            future = self._submit_task(read)
         except RuntimeError:  # Python 3.12 starts no thread in an `atexit` handler.
             return read()
         result_count, start_seconds = len(results), read_wait_clock()
-        while not poll_future(future) or future.cancelled():
+        while not poll_future(future):
             if self._closed.is_set():
                 raise TransientError("the store is closed")
             if len(results) > result_count:
@@ -84,9 +100,7 @@ class Watchdog:
         future = None
         try:
             try:
-                future = self._pool.submit_task(
-                    partial(copy_context().run, run_after_abandoned_writes)
-                )
+                future = self._submit_task(partial(copy_context().run, run_after_abandoned_writes))
             except RuntimeError:  # Python 3.12 starts no thread in an `atexit` handler.
                 return run_after_abandoned_writes()
             reported_count, start_seconds = 0, read_wait_clock()
@@ -95,8 +109,6 @@ class Watchdog:
                     reported_count, start_seconds = progress_count, read_wait_clock()
                 if read_wait_clock() - start_seconds > timeout_seconds:
                     raise TransientError(self.timeout_message)
-            if future.cancelled():
-                raise TransientError("the store is closed")
             return future.result()
         finally:  # A signal handler's exception also abandons the write.
             is_abandoned = True
