@@ -180,7 +180,7 @@ class RunLog:
                 self._changes[-1].settings,
                 previous_writer_id=self._last.writer_id if self._last else None,
             )
-            if append_record(self.store, record):
+            if self._append_start_record(record):
                 break
             other = read_record(self.store, record.number)
             self._check_predecessor(other)
@@ -190,10 +190,21 @@ class RunLog:
                 last, is_point_recent = read_last_record(self.store) or other, True
             self._advance_to_record(last, is_starting=True)
             point = self._load_resume_point(is_starting=True)
-        probed = self._last or record  # GCS allows one write per second to a name.
-        check_conditional_create(self.store, get_record_name(probed.number), encode_object(probed))
         self._last, self.run_number = record, record.number
         return point
+
+    def _append_start_record(self, record: StartRecord) -> bool:
+        """Also probe conditional create. Each request waits behind the workers' first reads."""
+        probed = self._last or record  # GCS allows one write per second to a name.
+        name, data = get_record_name(probed.number), encode_object(probed)
+        append = partial(append_record, self.store, record)
+        probe = partial(check_conditional_create, self.store, name, data)
+        if self._last and self.store.has_high_latency:
+            requests: list[Callable[[], object]] = [append, probe]
+            return bool(map_requests(operator.call, requests, is_concurrent=True)[0])
+        if is_appended := append():
+            probe()
+        return is_appended
 
     def finish_replay(self, result: ReplayResult) -> ResumePoint:
         """Return the point after a replay. A run with a start record stores the skipped rows."""
