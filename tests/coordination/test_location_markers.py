@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from exactstream import Loader, LoaderOptions, TimeoutOptions
-from exactstream.coordination.transport import network
+from exactstream.coordination.transport import lookup, network
 from exactstream.errors import CoordinationError, StorageError
 from exactstream.storage import open_store
 from tests.coordination.namespaces import create_unshare_command
@@ -122,3 +122,24 @@ def test_error_of_rank_0_reaches_a_worker_during_a_hung_marker_write(
     with pytest.raises(CoordinationError, match="rank 0 closed after"):
         next(loaders[1])
     barrier.abort()
+
+
+def test_followers_make_no_request_while_a_starting_coordinator_has_not_answered(
+    arguments, location, open_loader, monkeypatch
+):
+    arguments["world_size"] = 4
+    monkeypatch.setattr(lookup, "_MARKER_SECONDS", 1.0)
+    monkeypatch.setattr(lookup, "_PENDING_MARKER_SECONDS", 600)
+    intercept_marker_writes(location, monkeypatch, (barrier := threading.Event()).wait)
+    loaders = [open_loader(location, rank) for rank in (0, 1)]
+    leader = loaders[1]._run._network._connector
+    wait_until(lambda: leader._store_lookup and leader._store_lookup.pending_token, 60)
+    loaders += [open_loader(location, rank) for rank in (2, 3)]
+    followers = [loader._run._network._connector for loader in loaders[2:]]
+    try:  # Each has had a reply of the leader.
+        wait_until(lambda: all(f._store_lookup and f._store_lookup.is_follower for f in followers))
+    finally:
+        barrier.set()
+    assert [next(loader).step for loader in loaders] == [0] * 4
+    stores = [loader._resources.checkpoint_store for loader in loaders[2:]]
+    assert [store.statistics.request_count for store in stores] == [0, 0]

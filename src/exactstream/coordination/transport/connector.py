@@ -62,6 +62,11 @@ class Connector:
         self._disconnected = asyncio.Event()
         self._admission_deadline = 0.0
 
+    @property
+    def is_waiting_for_leader(self) -> bool:
+        """Whether this worker has no address, and another one of its machine looks for it."""
+        return not self._address and bool(self._store_lookup and self._store_lookup.is_follower)
+
     def start_lookups(self, rendezvous: Rendezvous) -> None:
         in_store, in_group = rendezvous.in_store, rendezvous.in_process_group
         if in_store and in_store == rendezvous.in_checkpoints:
@@ -124,6 +129,7 @@ class Connector:
                 await asyncio.wrap_future(thread.submit_task(partial(store.get_object_size, name)))
         except FileNotFoundError:  # The next connection repeats the check.
             if token == self._session.token:
+                self._set_pending_token("")
                 self._session.channel.problem = (
                     "the only address is that of a launch on another checkpoint location, of which "
                     "this one may be a copy"
@@ -163,6 +169,7 @@ class Connector:
             host = self._attached_host if admission_count > initial_admission_count else next(hosts)
             await self._open_connection(host, address)
             await self._wait_until_disconnected()
+            self._set_pending_token("")
             self._admission_deadline = self._clock.get_time()
             if error := self._session.find_connection_error():
                 raise error
@@ -196,4 +203,9 @@ class Connector:
         needs_marker = self._marker_store is not None and address.token not in self._verified_tokens
         now = self._clock.get_time()
         session.attach_connection(connection, address.token, now, needs_marker=needs_marker)
+        self._set_pending_token(address.token if needs_marker else "")
         self._admission_deadline = now + _ADMISSION_SECONDS
+
+    def _set_pending_token(self, token: str) -> None:
+        if self._store_lookup:
+            self._store_lookup.pending_token = token

@@ -30,6 +30,9 @@ _MAX_FOLLOWER_CONNECTION_COUNT = 128
 _MAX_REQUEST_BYTES = 1024
 # How long a leader withholds a new address from its followers, while it looks for the marker.
 _MARKER_SECONDS = 3.0
+# It waits this much longer for a coordinator that has accepted its connection: rank 0 publishes
+# the address while the coordinator process still imports.
+_PENDING_MARKER_SECONDS = 20.0
 
 
 class _LeaderReply(msgspec.Struct):
@@ -98,6 +101,8 @@ class SharedAddressLookup(AddressLookup):
 
     Attributes:
         verified_tokens: The coordinators whose `LocationMarker` is known to be in this store.
+        pending_token: The coordinator whose marker this worker awaits on an open connection.
+        is_follower: Whether a leader answered the last call of `find_address`.
     """
 
     def __init__(
@@ -110,6 +115,7 @@ class SharedAddressLookup(AddressLookup):
     ) -> None:
         super().__init__(rendezvous.find_address, worker_count)
         self.verified_tokens: set[str] = set()
+        self.pending_token, self.is_follower = "", False
         self._storage_key, self._needs_marker = storage_key, needs_marker
         self._marker_deadlines: dict[str, float] = {}  # By token.
         self._marker_event = asyncio.Event()
@@ -128,12 +134,14 @@ class SharedAddressLookup(AddressLookup):
         if sys.platform == "linux" and not (self._listener or is_poll_due):
             with suppress(OSError, ValueError, EOFError):
                 if not (election := elect_leader(self._election_key)).is_leader:
-                    return await self._ask_leader(election.socket, known_token)
+                    address = await self._ask_leader(election.socket, known_token)
+                    self.is_follower = True
+                    return address
                 reserve_descriptors(_MAX_FOLLOWER_CONNECTION_COUNT)
                 self._listener = election.socket
                 self._listener.setblocking(False)
                 self._update_listener()
-        self._poll_time = time.monotonic()
+        self._poll_time, self.is_follower = time.monotonic(), False
         return await super().find_address(known_token)
 
     def add_verified_token(self, token: str) -> None:
@@ -198,19 +206,25 @@ class SharedAddressLookup(AddressLookup):
             known_token, storage_key = msgspec.json.decode(request, type=tuple[str, str])
             has_same_store = bool(storage_key) and storage_key == self._storage_key
             await super().find_address(known_token)
-            if has_same_store and self._needs_marker:
-                await self._wait_for_marker()
-            is_verified = self._address is not None and self._address.token in self.verified_tokens
-            reply = _LeaderReply(self._address, has_same_store, is_verified)
+            is_withheld = has_same_store and self._needs_marker and await self._wait_for_marker()
+            address = None if is_withheld else self._address
+            is_verified = address is not None and address.token in self.verified_tokens
+            reply = _LeaderReply(address, has_same_store, is_verified)
             await loop.sock_sendall(follower, msgspec.json.encode(reply) + b"\n")
 
-    async def _wait_for_marker(self) -> None:
-        """A dead coordinator's address has no marker, and a newer one can replace it meanwhile."""
+    async def _wait_for_marker(self) -> bool:
+        """Return whether the follower must ask again, because its request would time out.
+
+        A dead coordinator's address has no marker, and a newer one can replace it meanwhile.
+        """
+        reply_time = time.monotonic() + _MARKER_SECONDS
         while self._listener and self._address and self._address.token not in self.verified_tokens:
-            now = time.monotonic()
-            deadline = self._marker_deadlines.setdefault(self._address.token, now + _MARKER_SECONDS)
-            if now >= deadline:
-                return
+            now, token = time.monotonic(), self._address.token
+            deadline = self._marker_deadlines.setdefault(token, now + _MARKER_SECONDS)
+            deadline += _PENDING_MARKER_SECONDS * (token == self.pending_token)
+            if now >= min(deadline, reply_time):
+                return now < deadline
             with suppress(TimeoutError):
-                async with asyncio.timeout(deadline - now):
+                async with asyncio.timeout(min(deadline, reply_time) - now):
                     await self._marker_event.wait()
+        return False
