@@ -1,7 +1,6 @@
 """Rank 0's side of the rendezvous: publishes the address, and waits for a live run to end."""
 
 import logging
-import operator
 import threading
 import time
 from collections.abc import Callable
@@ -88,12 +87,11 @@ class Announcer:
         reader_store = None if self._rendezvous.in_checkpoints else self._rendezvous.in_store
         if reader_store:
             self._refuse_concurrent_reader(reader_store)
-        tasks: list[Callable[[], None]] = []
         if port is not None:
             self._addresses.append(create_address(port, token))
-            tasks.append(self._publish_address)
-        tasks += [partial(self._list_earlier_entries, store) for store in self._earlier_entries]
-        map_requests(operator.call, tasks, is_concurrent=True)
+            # A concurrent listing can be empty, and confirming that would import botocore.
+            self._publish_address()
+        map_requests(self._list_earlier_entries, list(self._earlier_entries), is_concurrent=True)
         if reader_store:  # The other launch may have published its address meanwhile.
             self._refuse_concurrent_reader(reader_store)
         if store := self._rendezvous.in_store:
