@@ -17,6 +17,7 @@ from exactstream import Loader
 from exactstream.checkpoint.run_log import RunLog
 from exactstream.coordination.transport import address as address_module
 from exactstream.coordination.transport import lookup as lookup_module
+from exactstream.coordination.transport import network
 from exactstream.coordination.transport.address import Address, create_address
 from exactstream.coordination.transport.lookup import SharedAddressLookup
 from exactstream.coordination.transport.rendezvous import StoreRendezvous
@@ -252,3 +253,39 @@ def test_interface_addresses_are_those_that_psutil_reports():
     entries = [entry for entries in psutil.net_if_addrs().values() for entry in entries]
     expected_hosts = {entry.address.partition("%")[0] for entry in entries}
     assert {"127.0.0.1"} <= set(address_module._iterate_interface_addresses()) <= expected_hosts
+
+
+@pytest.mark.parametrize("missing_rank", [0, 4])
+def test_one_worker_logs_who_is_missing(arguments, missing_rank, monkeypatch, caplog):
+    def has_answer(thread):
+        is_admitted = thread.session.channel.is_admitted
+        return is_admitted if missing_rank else thread._connector.is_waiting_for_leader
+
+    def list_messages():
+        return [message for message in caplog.messages if "The run is waiting" in message]
+
+    arguments |= {"world_size": 5, "global_batch_size": 20}
+    with ExitStack() as stack:
+        ranks = [rank for rank in range(5) if rank != missing_rank]
+        loaders = [stack.enter_context(closing(Loader(**arguments, rank=r))) for r in ranks]
+        threads = [loader._run._network for loader in loaders]
+        wait_until(lambda: sum(map(has_answer, threads)) == (4 if missing_rank else 3))
+        monkeypatch.setattr(network, "_WARNING_SECONDS", 0)
+        timer_times = [thread.session._timer_time for thread in threads]
+        for _ in range(2):  # The first check may have begun before the patch.
+            pairs = list(zip(threads, timer_times, strict=True))
+            wait_until(lambda pairs=pairs: all(t.session._timer_time > old for t, old in pairs))
+            timer_times = [thread.session._timer_time for thread in threads]
+        assert len(list_messages()) == 1
+        loaders.append(stack.enter_context(closing(Loader(**arguments, rank=missing_rank))))
+        assert [next(loader).step for loader in loaders] == [0] * 5
+
+
+def test_rank_0_lists_the_addresses_after_publishing_its_own(arguments, fault_proxy):
+    """An empty listing that the address overtook is confirmed by botocore, a slow import."""
+    fault_proxy.set_faults(latency_seconds=0.3, method="PUT", path_substring="coordinators")
+    arguments["checkpoint_location"] = f"{fault_proxy.bucket.url}/run"
+    with Loader(**arguments) as loader:
+        next(loader)
+    requests = [r for r in fault_proxy.get_requests() if "coordinators" in r.path]
+    assert requests[0].method == "PUT" and requests[0].end_time <= requests[1].start_time

@@ -281,9 +281,16 @@ class NetworkThread:
         self._handle_session_change()
         if self.session.is_finished or self._get_wait_seconds(now) <= _WARNING_SECONDS:
             self._has_warned = False
-        elif not self._has_warned:
+        elif not (self._has_warned or self._is_wait_logged_elsewhere):
             self._has_warned = True
             logger.warning("The run is waiting for %s", self.session.describe_awaited())
+
+    @property
+    def _is_wait_logged_elsewhere(self) -> bool:
+        """Rank 0 logs who is missing from a launch, and each local leader a missing rank 0."""
+        if self.session.is_started or not self._worker:
+            return False
+        return self.session.channel.is_admitted or self._connector.is_waiting_for_leader
 
     def _get_wait_seconds(self, now: float) -> float:
         """Return how long this worker has been waiting for others, to start or in `next()`."""
