@@ -180,3 +180,22 @@ def test_address_of_a_machine_without_power_is_ignored_and_deleted(arguments):
         with Loader(**arguments, options=NO_WAIT):
             wait_until(lambda: rendezvous.find_address() is None)
         wait_until(lambda: rendezvous.list_entries() == [])
+
+
+def test_replacement_logs_the_remedy_and_joins_the_next_launch(arguments, start_worker, caplog):
+    arguments["world_size"] = 2
+    program = """
+        loader = Loader(**arguments)
+        print(loader.run_number, flush=True)
+        import time
+        time.sleep(600)
+    """
+    workers = [start_worker(program, rank=rank) for rank in range(2)]
+    assert [int(worker.stdout.readline()) for worker in workers] == [1, 1]
+    workers[1].close()
+    with closing(Loader(**arguments, rank=1)) as replacement:
+        wait_until(lambda: "A replacement cannot join" in caplog.text, 60)
+        with Loader(**arguments, rank=0) as loader:
+            assert loader.run_number == replacement.run_number == 2
+            replacement.close()
+    assert caplog.text.count("A replacement cannot join") == 1

@@ -28,6 +28,7 @@ from exactstream.metrics import Stall
 from exactstream.options import TimeoutOptions
 
 WRONG_TOKEN_REASON = "the token does not belong to this coordinator"
+REPLACEMENT_REMEDY = "A replacement cannot join a run that has started: restart all workers"
 
 
 @dataclass(slots=True)
@@ -181,7 +182,9 @@ class Membership:
             )
         if (member := self.members.get(join.worker)) and member.nonce != join.nonce:
             name = self._settings.describe_workers([join.worker])
-            raise CoordinationError(f"{name} is already claimed by another process")
+            is_lost = not (member.channel.connection or member.leave)
+            suffix = f", which has disconnected. {REPLACEMENT_REMEDY}" if is_lost else ""
+            raise CoordinationError(f"{name} is already claimed by another process{suffix}")
 
     def _take_members(self, workers: list[int]) -> list[Member]:
         for worker in workers:

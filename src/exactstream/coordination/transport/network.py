@@ -13,6 +13,7 @@ from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from exactstream.coordination.channel import Connection
+from exactstream.coordination.membership import REPLACEMENT_REMEDY
 from exactstream.coordination.messages import ErrorDescription, Leave, RunSettings
 from exactstream.coordination.transport.address import open_exchange_socket
 from exactstream.coordination.transport.connector import Connector
@@ -95,7 +96,7 @@ class NetworkThread:
             self.session, settings.worker_count, self._loop, self._create_connection
         )
         self._host: CoordinatorHost | None = None
-        self._has_warned = False
+        self._has_warned = self._is_replacement = False
         self._finished = asyncio.Event()
         self._close_requests: asyncio.Queue[tuple[Leave, BaseException | None, float]] = (
             asyncio.Queue()
@@ -279,6 +280,10 @@ class NetworkThread:
             self._host.server.check_timers(now)
             self._connect_locally(self._host)
         self._handle_session_change()
+        if not self._is_replacement and self.session.channel.problem.endswith(REPLACEMENT_REMEDY):
+            # It is no error yet: an early worker of a new launch gets the same answer.
+            self._is_replacement, problem = True, self.session.channel.problem
+            logger.warning("%s. This worker waits for the rank 0 of a new launch", problem)
         if self.session.is_finished or self._get_wait_seconds(now) <= _WARNING_SECONDS:
             self._has_warned = False
         elif not (self._has_warned or self._is_wait_logged_elsewhere):
