@@ -1,0 +1,10 @@
+# A replacement worker waits instead of failing
+
+A process that replaces a killed rank cannot join the started run. It used to say nothing for 30 s, and raised at `join_seconds`.
+
+Failing at once would refuse valid launches. Restarts may reuse a run ID, and the old coordinator can outlive the rank that was
+killed. A worker of the next launch that starts before its rank 0 then finds the same address and gets the same answer as a
+replacement. The same holds where each pod restarts by itself.
+
+The worker therefore logs the cause and the remedy at its first timer check after that answer, and keeps looking for a new rank 0.
+`test_replacement_logs_the_remedy_and_joins_the_next_launch` has the launch that an immediate error would refuse.
