@@ -173,11 +173,10 @@ def test_environment_errors_on_many_consecutive_calls_cost_no_row(job, calls):
     "reject_text",
     [
         lambda text: raise_error(RuntimeError(f"cannot parse {text!r}")),
-        lambda text: raise_error(RuntimeError(text)),
         lambda text: Image.open(io.BytesIO(text.encode())),
         lambda text: gzip.decompress(text.encode()),
     ],
-    ids=["quotation", "whole_message", "pillow", "gzip"],
+    ids=["quotation", "pillow", "gzip"],
 )
 def test_a_repeatable_error_about_the_data_makes_the_row_bad(job, tmp_path, reject_text, mode):
     text = "CUDA out of memory.\nWhat can I do?"

@@ -35,7 +35,7 @@ _IO_BASE_TYPES = {
     *("google.GoogleAPIError", "httpx2.HTTPError", "obstore.BaseError"),
     # Each of these has both the errors of a row, such as status 404, and faults, such as 503.
     *("urllib.HTTPError", "requests.HTTPError", "httpx.HTTPStatusError", "httpx2.HTTPStatusError"),
-    *("aiohttp.ClientResponseError", "obstore.GenericError", "sqlite3.OperationalError"),
+    *("aiohttp.ClientResponseError", "obstore.GenericError"),
     *("psycopg.OperationalError", "psycopg2.OperationalError", "pymysql.OperationalError"),
 }
 # The faults that libraries report with a class that also has data errors, such as `RuntimeError`.
@@ -44,6 +44,8 @@ _FAULT_MESSAGE = re.compile(
     r"|\A(This class is not fork-safe|Cannot re-initialize \w+ in forked subprocess)",
     re.DOTALL,
 )
+# BUSY, LOCKED, NOMEM, READONLY, INTERRUPT, IOERR, FULL, CANTOPEN and PROTOCOL.
+_SQLITE_FAULT_CODES = {5, 6, 7, 8, 9, 10, 13, 14, 15}
 # They report invalid data with general classes, such as OSError, EOFError and SyntaxError.
 _DECODER_PACKAGES = {"PIL", "gzip", "bz2", "lzma", "_compression", "compression"}
 # They report a failed allocation with the class of their data errors.
@@ -212,6 +214,8 @@ def _is_fault(error: BaseException) -> bool:
         format_message(error)
     ):
         return True
+    if type(error).__module__ == "sqlite3":  # An extended code has the primary one as its low byte.
+        return getattr(error, "sqlite_errorcode", 0) & 0xFF in _SQLITE_FAULT_CODES
     if not _is_data_error(error) and _FAULT_MESSAGE.match(format_message(error)):
         return True
     return bool(_list_matching_bases(error, _FAULT_TYPES))
