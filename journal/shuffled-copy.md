@@ -10,7 +10,7 @@ The index already held a seekable copy of most compressed files. If that copy is
 
 ## Decisions
 
-**Two phases.** The scan is unchanged, and stages its seekable copies in the index location. A second phase of tasks, each
+**Two phases.** (Most builds now [spool their rows locally](build-speed.md) instead.) The scan is unchanged, and stages its seekable copies in the index location. A second phase of tasks, each
 for a range of one group's buckets, reads those and writes the copy. The alternative, one task per group with a local spool,
 writes the corpus to the store once instead of twice. But a corpus of 30 files of 11 GB is one group, so it would run on one core,
 need 330 GB of local disk and lose all its work when interrupted. It also cannot know the files' subset values, which
