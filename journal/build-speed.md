@@ -41,7 +41,8 @@ The first two rows are samples of 0.5 and 1 GB on a busy machine, so they are re
 | Gathering rows from one buffer with Arrow, in CPU s/GB of a bare loop | 2.6 to 1.5 | No clear gain |
 
 A file with many columns paid about 50 µs for each column of each scanned block. Blocks of 16 KiB a column, and msgspec for formatting floats, took one
-Parquet file of 302 columns from 47 s to 9. With `key_columns` it takes 1.5 s, mostly imports, because only the selected columns are read.
+Parquet file of 302 columns from 47 s to 9. With `key_columns` it takes 1.5 s, mostly imports, because only the selected columns are read. The larger blocks need `columns` or
+`always_copy`. They first applied to every copy in a bucket too, which then had another fingerprint than the same copy on a file system.
 
 Without keys, the cost still follows all values. Hashing only the selected columns would lose the matches of an unselected identifying value, and change
 every digest whenever `columns` changes.

@@ -62,9 +62,9 @@ def estimate_index(
             break
         sample.append(file)
         sampled_bytes += file.size
+    options = adapt_scan_options(options, files, None)
     if data_store.is_remote and index_store.is_remote and not options.prefer_in_place:
         options = replace(options, always_copy=True)  # The temporary directory is not remote.
-    options = adapt_scan_options(options, files, None, data_store, index_store)
     start_seconds = time.process_time()
     root = _build_sample(data_store, sorted(sample), options, allow_damaged, storage_options)
     data_bytes = sum(file.size for file in files)

@@ -175,7 +175,7 @@ class FileScan:
         read_other_head: Takes a path and a size. Returns up to that many first bytes of the file,
             or nothing if it is absent.
         columns: The only ones that Parquet and Arrow need to read. It requires a copy of all rows.
-        has_wide_blocks: Whether those formats copy all rows, in blocks that grow with the columns.
+        has_wide_blocks: Whether their blocks grow with the column count. It requires the same.
     """
 
     stream: BinaryIO

@@ -40,7 +40,7 @@ from exactstream.index.sidecars import delete_incomplete_results
 from exactstream.index.takedown import inherit_tombstones, list_absent_ids
 from exactstream.index.task_runner import ReportProgress
 from exactstream.index.tombstone_list import read_tombstones
-from exactstream.storage import Location, StorageOptions, Store, open_store
+from exactstream.storage import Location, StorageOptions, open_store
 from exactstream.validation import (
     check_integer,
     check_number,
@@ -227,7 +227,7 @@ def build_index(
             index_store, previous_index, storage_options, allow_damaged_index
         )
         own_build = previous if previous and previous.location == index_store.location else None
-        options = adapt_scan_options(options, files, previous, data_store, index_store)
+        options = adapt_scan_options(options, files, previous)
         # Only a scan with `key_columns` omits the columns that `columns` lacks.
         scan_options = options if key_columns else msgspec.structs.replace(options, columns=None)
         read_tombstones(index_store)  # Reports their damage before the scan stages erased rows.
@@ -349,11 +349,7 @@ def choose_scan_options(
 
 
 def adapt_scan_options(
-    options: ScanOptions,
-    files: Sequence[DataFile],
-    previous: PreviousBuild | None,
-    data_store: Store,
-    index_store: Store,
+    options: ScanOptions, files: Sequence[DataFile], previous: PreviousBuild | None
 ) -> ScanOptions:
     """Check `options` against those of `previous`, and set `has_wide_blocks`."""
     builds = list(filter(None, [previous, previous and previous.other_build]))
@@ -374,9 +370,7 @@ def adapt_scan_options(
     if any(build.table.options == options for build in builds):
         return options  # Its groups stay, and can be repaired.
     is_columnar = any(find_format_by_extension(f.path) in ("parquet", "arrow") for f in files)
-    is_remote = data_store.is_remote and index_store.is_remote
-    is_copied = options.always_copy or (is_remote and not options.prefer_in_place)
-    return msgspec.structs.replace(options, has_wide_blocks=is_columnar and is_copied)
+    return msgspec.structs.replace(options, has_wide_blocks=is_columnar and options.always_copy)
 
 
 def _create_summary(

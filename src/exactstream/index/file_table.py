@@ -143,7 +143,7 @@ class ScanOptions(msgspec.Struct, frozen=True, omit_defaults=True):
     max_copy_block_bytes: int = 0  # Long rows enlarge the blocks of a shuffled copy up to this.
     columns: tuple[str, ...] | None = None  # Of a shuffled copy.
     key_columns: tuple[str, ...] | None = None  # Sorted.
-    # Parquet and Arrow are scanned in blocks that grow with the column count, for a certain copy.
+    # With `always_copy`, Parquet and Arrow are scanned in blocks that grow with the column count.
     has_wide_blocks: bool = False
 
     @property

@@ -63,8 +63,7 @@ def scan_arrow(scan: FileScan) -> Iterator[BlockRecord]:
         with source.report_damage(_FORMAT_NAME):
             for batch in filter(len, map(builder.normalize_batch, batches)):
                 size = batch.nbytes
-                is_copied = scan.copy_mode == "always" or scan.has_wide_blocks
-                is_copied = is_copied or size < builder.min_block_bytes
+                is_copied = scan.copy_mode == "always" or size < builder.min_block_bytes
                 if is_copied:
                     pending.append(batch)
                     pending_size += size + len(batch)

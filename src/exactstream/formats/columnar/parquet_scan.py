@@ -63,7 +63,7 @@ class _ParquetScanner:
         self._source = source
         self._is_copied = scan.copy_mode == "always" or metadata.has_writer_bug(source, footer)
         self._has_divided_lz4 = hadoop_lz4.has_divided_blocks(source, footer)
-        self._is_copied |= self._has_divided_lz4 or scan.has_wide_blocks
+        self._is_copied |= self._has_divided_lz4
         self._row_groups = footer.row_groups
         self._columns = metadata.split_schema(footer)
         leaf_counts = [sum(not node.child_count for node in nodes) for nodes in self._columns]
