@@ -43,6 +43,8 @@ All ran on MinIO, on 8 cores of a busy machine. "Compared" counts the batches th
 |---|---|---|---|---|---|---|
 | c5eea061 | 6 | 67 | 121 | 472,189 | 10,530 | None |
 | a7ca1825 | 4 | 95 | 168 | 548,362 | 12,962 | The `KeyError` below |
+| 96c24c5c | 4 | 82 | 141 | 324,387 | 13,380 | None |
+| 77dac101 | 3 | 22 | 45 | 88,280 | 3,581 | None |
 
 In the first campaign, two launches moved no item, so their fault never hit: equal costs, or fewer items than ranks, keep every item with its
 owner. One of them ended its job with a timeout of the harness, and that job is not counted. In the second, four launches exceeded
