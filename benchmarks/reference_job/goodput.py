@@ -103,7 +103,7 @@ def _compute_step_seconds(log: LaunchLog) -> np.ndarray:
         delays = (
             (*waits, harness, max(0, delay - expected_delay), 0) if index else (0, 0, 0, 0, delay)
         )
-        rows.append((useful, max(0, mean - useful), compute - mean, *delays, least))
+        rows.append((useful, max(0, mean - useful), max(0, compute - mean), *delays, least))
     return np.reshape(rows, (-1, len(TimeBudget._fields)))
 
 
