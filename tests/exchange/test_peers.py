@@ -107,3 +107,15 @@ def test_connections_stay_within_their_limits(monkeypatch):
 
     asyncio.run(use_one_server())
     asyncio.run(use_one_client())
+
+
+def test_more_consumers_than_connections_are_all_answered(monkeypatch):
+    monkeypatch.setattr(peers, "MAX_ACCEPTED_COUNT", 4)
+
+    async def send_requests():
+        async with run_server() as (address, _), AsyncExitStack() as stack:
+            clients = [stack.enter_context(closing(PeerClient(KEY))) for _ in range(50)]
+            requests = (client.send_request(0, address, b"ab", 30) for client in clients)
+            assert await asyncio.gather(*requests) == [b"ba"] * 50
+
+    asyncio.run(send_requests())

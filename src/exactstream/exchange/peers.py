@@ -22,6 +22,7 @@ MAX_ACTIVE_COUNT = 32  # Outgoing connections with a request in progress.
 MAX_IDLE_COUNT = 64
 CONNECT_SECONDS = 3.0  # Allows for one lost SYN packet.
 SILENCE_SECONDS = 10.0
+_ACCEPT_RETRY_SECONDS = 0.005
 _NONCE_BYTES = 16
 _MAX_HANDSHAKE_BYTES = 64
 _READ_BUFFER_BYTES = 1 << 20
@@ -71,39 +72,50 @@ class PeerServer:
         self._key = key
         self._worker = worker
         self._answer_request = answer_request
-        self._connections: dict[_Connection, None] = {}  # The least recently used is first.
+        # Whether each has had an answer. The least recently used is first.
+        self._connections: dict[_Connection, bool] = {}
 
     async def serve_peers(self, listening_socket: socket.socket) -> None:
-        """Run until cancelled, and then close the socket and all connections."""
-        # asyncio accepts `backlog` connections at a time. The kernel's queue costs no descriptors.
-        server = await asyncio.start_server(self._serve_peer, sock=listening_socket, backlog=16)
-        listening_socket.listen(socket.SOMAXCONN)
+        """Run until cancelled, and then close all connections."""
+        loop, tasks = asyncio.get_running_loop(), set[asyncio.Task[None]]()
+        listening_socket.setblocking(False)
         try:
-            await asyncio.get_running_loop().create_future()
+            while True:
+                try:
+                    accepted_socket, _ = await loop.sock_accept(listening_socket)
+                    connection = _Connection(*await asyncio.open_connection(sock=accepted_socket))
+                except OSError:  # The process has no free descriptor, or the peer has gone.
+                    await asyncio.sleep(_ACCEPT_RETRY_SECONDS)
+                    continue
+                self._connections[connection] = False
+                tasks.add(task := loop.create_task(self._serve_peer(connection)))
+                task.add_done_callback(tasks.discard)
+                await self._enforce_connection_limit()
         finally:
-            server.close()
             for connection in self._connections:
                 connection.close()
 
-    async def _serve_peer(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with closing(connection := _Connection(reader, writer)):
-            self._add_connection(connection)
-            # Before Python 3.12, `start_server` logs the cancellation of this task as an error.
-            with suppress(OSError, asyncio.CancelledError):
+    async def _enforce_connection_limit(self) -> None:
+        """Close an idle connection. Until there is one, new ones wait in the kernel's queue."""
+        while len(self._connections) > MAX_ACCEPTED_COUNT:
+            answered = (c for c, has_answer in self._connections.items() if has_answer)
+            if idle := next((c for c in answered if not c.is_sending), None):
+                del self._connections[idle]
+                idle.close()
+            else:
+                await asyncio.sleep(_ACCEPT_RETRY_SECONDS)
+
+    async def _serve_peer(self, connection: _Connection) -> None:
+        try:
+            with closing(connection), suppress(OSError):
                 await self._authenticate_peer(connection)
                 while True:
                     request = await connection.receive_body(MAX_BODY_BYTES, None)
-                    self._add_connection(connection)
                     connection.send_body(self._answer_request(request), request)
+                    self._connections.pop(connection, None)
+                    self._connections[connection] = True
+        finally:
             self._connections.pop(connection, None)
-
-    def _add_connection(self, connection: _Connection) -> None:
-        self._connections.pop(connection, None)
-        if len(self._connections) >= MAX_ACCEPTED_COUNT:
-            oldest = min(self._connections, key=lambda other: other.is_sending)
-            del self._connections[oldest]
-            oldest.close()
-        self._connections[connection] = None
 
     async def _authenticate_peer(self, connection: _Connection) -> None:
         connection.send_body(nonce := secrets.token_bytes(_NONCE_BYTES))
