@@ -82,6 +82,6 @@ the later steps of an elastic job, also at an unchanged W.
 - A moved tensor arrives contiguous, whatever its strides were.
 - With 800 and 1,100 ranks as threads of six processes, five runs of five exceeded `peer_seconds`, four of them at step 9 of 13. In the one
   that logged every rank's step, the processes were starved and still advancing. The first two waited for only seven and five ranks, which
-  is unexplained. An owner with a hard limit of 400 open files used at most 220.
+  is unexplained. With 800 real processes on two splits, two runs of two finished exactly. An owner with a hard limit of 400 open files used at most 220.
 - The campaign skips no step of an elastic job, and its proxy is installed by patching `NetworkThread.open_exchange_socket`.
 - `verify` repeats the assignment with the product's own function, and checks none for `row_cost` with a `unit`.

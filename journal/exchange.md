@@ -37,8 +37,24 @@ times per step, of one run.
 The coordinator needs 13 and 35 ms for a step of fragments at 1,024 workers, and 191 and 837 ms at 16,384. The last figure exceeds a
 step of 0.5 s, so such a job needs the planning divided among processes.
 
+When nothing moves, the job costs what it did. This is `benchmarks.reference_job --variant rows --gigabytes 4 --launches 32:18 32:25` on the
+slow store and 32 idle cores, with 77dac101 and a5247db alternated three times on one index.
+
+| | Resume's lost time, s | First launch's, s | Median wait, ms | Worker MiB at the resume | Requests per split |
+|---|---|---|---|---|---|
+| a5247db | 4.50, 4.34, 4.56 | 4.81, 4.97, 4.95 | 0.23, 0.25, 0.26 | 295, 284, 284 | 1.10 |
+| 77dac101 | 4.38, 4.74, 4.63 | 4.53, 4.49, 4.62 | 0.21, 0.22, 0.25 | 282, 289, 299 | 1.06 |
+
+## What the step log and resizing need
+
+- A step's slot numbers shift by a round when a resume adds a schedule entry, so they identify items only within one lineage.
+- Reports leave from the trainer, 5 to 10 steps ahead. The log needs them 60 s ahead, so from the pipeline, which needs `row_cost` in its fork.
+- An owner frees a step at the last receipt, and encodes an item only on request. A rewind needs it kept longer, and encoded before its own trainer can modify it.
+
 ## What failed
 
+- **An owner closed connections in their handshake** once it had 192. With 800 processes on two splits, 426 workers fell back to the coordinator.
+  It now closes only answered connections, and leaves new ones in the kernel's queue. None fell back then, and both runs were exact.
 - **Spreading the fetches gained nothing.** All ranks get the plans of about five steps at once, and I expected the burst of connections to
   hold the GIL when trainers call `next()`. `experiments/paced_fetches.patch` moves each fetch to a random time inside a training step.
   With 317 workers on 32 idle cores, alternated three times, goodput was 0.9811, 0.9824 and 0.9817 without it, and 0.9806, 0.9809 and

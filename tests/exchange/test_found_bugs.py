@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from exactstream import BalanceOptions, Loader, LoaderOptions, Source, TimeoutOptions
+from exactstream.errors import CoordinationError
 from tests.support.balanced_jobs import check_steps, read_reference_steps
 from tests.support.consume_job import ConsumeJob
 from tests.support.loader_jobs import create_corpus, run_ranks
@@ -97,6 +98,11 @@ def test_rank_can_be_ahead_of_the_others_by_its_prefetch(uneven_arguments, chang
 
     batches = run_ranks(3, read_batches, **change, **uneven_arguments)
     check_steps(batches, read_reference_steps(uneven_arguments)[:30])
+
+
+@pytest.mark.xfail(strict=True, raises=CoordinationError, reason="prefetch_rows limits the owners")
+def test_rank_can_be_ahead_of_the_others_by_more_than_prefetch_rows(uneven_arguments):
+    test_rank_can_be_ahead_of_the_others_by_its_prefetch(uneven_arguments, {"prefetch_rows": 0})
 
 
 def test_replica_that_does_not_iterate_delays_no_other(uneven_arguments):
