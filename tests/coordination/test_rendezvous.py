@@ -147,9 +147,18 @@ def test_workers_in_a_process_group_make_no_request_for_the_address(start_worker
 def test_one_worker_per_machine_requests_the_address_and_the_marker(
     arguments, bucket, has_dead_address, monkeypatch
 ):
-    monkeypatch.setattr(lookup_module, "_MARKER_SECONDS", 600)
-    monkeypatch.setattr(lookup_module, "_REPLY_SECONDS", 600)
+    for name in ("_MARKER_SECONDS", "_REPLY_SECONDS", "_MIN_FOLLOWER_POLL_SECONDS"):
+        monkeypatch.setattr(lookup_module, name, 600)
     arguments |= {"checkpoint_location": f"{bucket.url}/run", "world_size": 8}
+    close_lookup, request_counts = lookup_module.SharedAddressLookup.close, []
+
+    def count_requests_and_close(lookup):
+        """The run has started. A follower whose question the leader now drops polls once itself."""
+        stores = [loader._resources.checkpoint_store for loader in loaders]
+        request_counts.append([store.statistics.request_count for store in stores])
+        close_lookup(lookup)
+
+    monkeypatch.setattr(lookup_module.SharedAddressLookup, "close", count_requests_and_close)
     with ExitStack() as stack:
         loaders = [stack.enter_context(closing(Loader(**arguments, rank=r))) for r in range(1, 8)]
         if has_dead_address:
@@ -159,8 +168,8 @@ def test_one_worker_per_machine_requests_the_address_and_the_marker(
             wait_until(lambda: any(lo._run._network._connector._address for lo in loaders))
         with Loader(**arguments, rank=0):
             assert [loader.run_number for loader in loaders] == [1] * 7
-            stores = [loader._resources.checkpoint_store for loader in loaders]
-            assert sum(store.statistics.request_count > 0 for store in stores) == 1
+            wait_until(lambda: request_counts)
+            assert sum(count > 0 for count in request_counts[0]) == 1
             for loader in loaders:
                 loader.close()
 
