@@ -3,6 +3,7 @@
 import errno
 import gzip
 import io
+import multiprocessing
 import random
 import time
 from collections import defaultdict
@@ -19,6 +20,7 @@ from tests.support.transform_jobs import TransformJob
 
 GOOD_IDS = [row_id for row_id in range(600) if row_id % 50]
 MODES = [{}, {"thread_count": 3}, {"process_count": 1}, {"batch_size": 7}]
+CONCURRENT_MODE = {"process_count": 3}  # A plain callable runs in one thread of each process.
 
 
 @pytest.fixture
@@ -40,9 +42,9 @@ def configure_transform(transform_row, **options):
     }
 
 
-def create_faulty_transform(is_faulty):
+def create_faulty_transform(is_faulty, mode=None):
     """Return a transform that rejects IDs ending in 33, and fails if `is_faulty(call_number)`."""
-    call_numbers = [0]
+    call_numbers = multiprocessing.RawArray("q", 1) if mode == CONCURRENT_MODE else [0]
 
     def transform_row(row):
         call_numbers[0] += 1
@@ -61,12 +63,12 @@ def check_only_rejected_rows_are_bad(job, row_ids):
     assert job.list_failures() == [(row_id, "ValueError") for row_id in range(33, 600, 100)]
 
 
-@pytest.mark.parametrize("mode", MODES, ids=str)
+@pytest.mark.parametrize("mode", [*MODES, CONCURRENT_MODE], ids=str)
 @pytest.mark.parametrize(
     "calls", [range(1, 40), range(1500), range(200, 201), range(200, 1500)], ids=str
 )
 def test_a_brief_host_fault_costs_no_row(job, mode, calls):
-    transform = create_faulty_transform(calls.__contains__)
+    transform = create_faulty_transform(calls.__contains__, mode)
     check_only_rejected_rows_are_bad(job, job.run_workers([configure_transform(transform, **mode)]))
 
 
@@ -91,10 +93,10 @@ def test_an_intermittent_host_fault_costs_no_row(job, is_faulty):
     assert (sorted(row_ids), job.list_failures()) == (GOOD_IDS, [])
 
 
-@pytest.mark.parametrize("mode", MODES, ids=str)
+@pytest.mark.parametrize("mode", [*MODES, CONCURRENT_MODE], ids=str)
 @pytest.mark.parametrize("faulty_ranks", [{1}, {0, 1}], ids=str)
 def test_a_lasting_host_fault_raises_and_a_resume_is_exact(job, mode, faulty_ranks):
-    faulty = create_faulty_transform(lambda number: number > 200)
+    faulty = create_faulty_transform(lambda number: number > 200, mode)
     healthy = create_faulty_transform(lambda _: False)
     transforms = [faulty if rank in faulty_ranks else healthy for rank in range(2)]
     with pytest.raises(ExactStreamError, match="CUDA error"):
