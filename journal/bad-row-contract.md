@@ -15,7 +15,7 @@ The default is inverted: an unknown class stops the job. [The manual](../docs/tr
 | `AttributeError` | Needs a declaration | A null field raises it, but so do a client without a connection and a module without its submodule, which lost 200 of 2,000 rows. |
 | `TypeError` | A data error | It is what a null field gives in `len` or a tokenizer, and what packing raises for a result that is no token list. |
 | Pillow and `gzip` | By the package that raised the error | They use a plain `OSError`, `EOFError` and `SyntaxError`, which also mean failed I/O or a dead helper process. |
-| Messages | Only the failed allocations of Pillow, Expat and orjson | They have the class of their data errors, and no other mark. |
+| Messages | Only failed allocations, Rust's OS errors and errors about a fork | They have the class of their data errors, and no other mark. A row whose own text is such a whole message stops the job, despite a declaration. |
 | Matching | By qualified name, in the prefetch thread | A class need not be importable, or the same object, in every process. Names also compare between workers, and fit in a manifest. |
 | A request's error | Only a subclass can be declared | `NoSuchKey` is about the row. Its base `ClientError` includes status 503. |
 | `queue.Empty` as a context | A timeout | Only bytecode told a fallback from a converted timeout, and not always. A fallback that rejects its row now needs `from None`, and the error says so. The alternative loses the rows of a converted timeout. That known issue thus became part of the contract. |

@@ -55,6 +55,8 @@ slow store and 32 idle cores, with 77dac101 and a5247db alternated three times o
 
 - **An owner closed connections in their handshake** once it had 192. With 800 processes on two splits, 426 workers fell back to the coordinator.
   It now closes only answered connections, and leaves new ones in the kernel's queue. None fell back then, and both runs were exact.
+  A review found, by reading, what that leaves open: a connection without a first request, or with a reply that a paused consumer does
+  not read, has no timeout. 193 of them would send all new consumers to the coordinator's relay. A failing `accept` is not logged.
 - **Spreading the fetches gained nothing.** All ranks get the plans of about five steps at once, and I expected the burst of connections to
   hold the GIL when trainers call `next()`. `experiments/paced_fetches.patch` moves each fetch to a random time inside a training step.
   With 317 workers on 32 idle cores, alternated three times, goodput was 0.9811, 0.9824 and 0.9817 without it, and 0.9806, 0.9809 and

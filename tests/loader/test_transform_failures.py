@@ -11,10 +11,13 @@ from PIL import Image
 
 from exactstream import Loader, LoaderOptions, TransformFactory, TransformOptions
 from exactstream.errors import TransformError
+from exactstream.transform.failures import FailureKind
+from tests.loader.test_contract_bugs import check_no_declaration_covers
 from tests.loader.test_error_causes import (
     GOOD_IDS,
     check_row_is_bad,
     check_row_is_kept,
+    classify_call,
     create_worker,
 )
 from tests.support.loader_jobs import create_corpus
@@ -49,8 +52,24 @@ def test_an_unreadable_page_of_a_database_makes_no_row_bad(arguments, tmp_path, 
     with closing(sqlite3.connect(path)) as database:
         database.execute("create table captions (text)")
     path.write_bytes(path.read_bytes()[:offset].ljust(8192, b"\xff"))
-    query = "select * from captions"
-    check_row_is_kept(TransformJob(arguments), lambda: sqlite3.connect(path).execute(query))
+    arguments["bad_row_errors"] = [sqlite3.DatabaseError]
+
+    def run_query():
+        return sqlite3.connect(path).execute("select * from captions")
+
+    check_no_declaration_covers(run_query)
+    check_row_is_kept(TransformJob(arguments), run_query)
+
+
+def test_a_missing_database_behind_a_data_error_makes_no_row_bad(tmp_path):
+    def read_caption():
+        with closing(sqlite3.connect(tmp_path / "missing.db")) as database:
+            try:
+                database.execute("select * from captions")
+            except sqlite3.OperationalError as error:
+                raise KeyError("caption") from error
+
+    assert classify_call(read_caption) is FailureKind.ENVIRONMENT
 
 
 def test_an_invalid_query_can_be_declared(arguments):

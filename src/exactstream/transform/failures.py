@@ -44,8 +44,10 @@ _FAULT_MESSAGE = re.compile(
     r"|\A(This class is not fork-safe|Cannot re-initialize \w+ in forked subprocess)",
     re.DOTALL,
 )
-# BUSY, LOCKED, NOMEM, READONLY, INTERRUPT, IOERR, FULL, CANTOPEN and PROTOCOL.
-_SQLITE_FAULT_CODES = {5, 6, 7, 8, 9, 10, 13, 14, 15}
+# ERROR, TOOBIG, CONSTRAINT, MISMATCH and RANGE. All others are faults: EIO gives CORRUPT, too.
+_SQLITE_DATA_CODES = {1, 18, 19, 20, 25}
+# As a cause, SQLite's "no such table" counts too, because a missing database file raises it.
+_IO_CAUSE_TYPES = {*_IO_BASE_TYPES, "sqlite3.OperationalError"}
 # They report invalid data with general classes, such as OSError, EOFError and SyntaxError.
 _DECODER_PACKAGES = {"PIL", "gzip", "bz2", "lzma", "_compression", "compression"}
 # They report a failed allocation with the class of their data errors.
@@ -214,15 +216,15 @@ def _is_fault(error: BaseException) -> bool:
         format_message(error)
     ):
         return True
-    if type(error).__module__ == "sqlite3":  # An extended code has the primary one as its low byte.
-        return getattr(error, "sqlite_errorcode", 0) & 0xFF in _SQLITE_FAULT_CODES
+    if isinstance(code := getattr(error, "sqlite_errorcode", None), int):
+        return code & 0xFF not in _SQLITE_DATA_CODES  # The low byte is the primary code.
     if not _is_data_error(error) and _FAULT_MESSAGE.match(format_message(error)):
         return True
     return bool(_list_matching_bases(error, _FAULT_TYPES))
 
 
 def _is_io_error(error: BaseException) -> bool:
-    return bool(_list_matching_bases(error, _IO_BASE_TYPES)) and not _is_data_error(error)
+    return bool(_list_matching_bases(error, _IO_CAUSE_TYPES)) and not _is_data_error(error)
 
 
 def _is_data_error(error: BaseException) -> bool:
