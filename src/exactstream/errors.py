@@ -62,6 +62,10 @@ class LaunchError(CoordinationError):
     """The `Loader` constructor of another worker raised, or this one missed a failed launch."""
 
 
+class GroupError(CoordinationError):
+    """An elastic group is incomplete, inconsistent or replaced. `join_group` recovers from it."""
+
+
 class RunSupersededError(ExactStreamError):
     """A newer run or a rollback took over the checkpoint location."""
 

@@ -1,0 +1,1 @@
+"""Resizing in place: groups of workers that come and go while the splits' owners keep reading."""

@@ -1,0 +1,28 @@
+"""What owners and the planner contribute to the log.
+
+An *item number* counts the items of all splits since the origin of the lineage.
+"""
+
+from msgspec import Struct
+
+from exactstream.order.events import Message, SummaryRequest
+from exactstream.order.splits import Ranges
+from exactstream.order.state import Phase, TokenRanges
+
+
+class SlotReport(Message, frozen=True):
+    """What one pipeline's splits contribute to the items from `start_item` to `stop_item`."""
+
+    start_item: int
+    stop_item: int
+    data: bytes = b""
+
+
+class LoggedPhase(Struct, frozen=True):
+    """A `Transition`, with the requests that preceded it. Indices count the lineage's phases."""
+
+    index: int
+    requests: tuple[SummaryRequest, ...]
+    phase: Phase
+    split_tables: dict[int, list[Ranges]]
+    token_ranges: dict[int, TokenRanges]
