@@ -4,13 +4,15 @@ No message is sent again on a new connection. `Hello` and `GroupJoin` hold all o
 so a reconnect and a change of the coordinator take the same path.
 """
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from exactstream.coordination.messages import (
     CheckpointOutcome,
     CursorReport,
     DependencyResult,
     ErrorDescription,
+    RunSettings,
+    SettingsRequest,
     StopDecision,
     StopProposal,
     StopQuery,
@@ -78,6 +80,7 @@ class Hello(Message, frozen=True):
     is_departing: bool = False
     run_number: int = 0  # Of the group in which it is now, or 0.
     next_plan_step: int = 0  # In that group, the first step whose items it lacks.
+    settings: RunSettings | None = None  # Only in the answer to a `SettingsRequest`.
 
 
 class GroupJoin(Message, frozen=True):
@@ -149,7 +152,7 @@ class ItemOffer(Message, frozen=True):
     stop_item: int
     records: bytes  # An `ITEM_RECORD` array.
     checksums: bytes  # For each record, its slot's int64 value in `compute_item_checksums`.
-    field_types: dict[str, str] = {}
+    field_types: dict[str, str] = field(default_factory=dict)
     row_ids: bytes = b""  # With `drop_last`, an int64 row of slot and row ID for each row or part.
 
 
@@ -175,12 +178,29 @@ class OwnerFailure(Message, frozen=True):
     error: ErrorDescription
 
 
+class HoldingUpdate(Message, frozen=True):
+    """A kept ownership's first message after a takeover. An ended one has a `stop_item` of 0.
+
+    The previous leader may have changed the range since the `GroupJoin`.
+    """
+
+    start_item: int
+    stop_item: int | None
+
+
 class OwnerReport(Message, frozen=True):
     """`Progress.phase_index` counts the phases of the lineage."""
 
     ownership_number: int
     messages: list[
-        Progress | PhaseSummary | SlotReport | ItemOffer | NextBlocks | OwnerFailure | AuditEvent
+        HoldingUpdate
+        | Progress
+        | PhaseSummary
+        | SlotReport
+        | ItemOffer
+        | NextBlocks
+        | OwnerFailure
+        | AuditEvent
     ]
 
 
@@ -221,8 +241,8 @@ class GroupStart(Message, frozen=True):
     split_count: int
     source_names: tuple[str, ...]
     kept_ownership_numbers: list[int]
-    # Set if the sender has taken over. Each kept ownership then repeats its last `Progress`, its
-    # `SlotReport`s that end after this item, and its offers.
+    # Set if the sender has taken over. Each listed number then gets a `HoldingUpdate`, followed by
+    # the last `Progress`, the `SlotReport`s that end after this item, and the offers.
     logged_item: int | None = None
 
 
@@ -327,6 +347,7 @@ WorkerMessage = (
 )
 CoordinatorMessage = (
     Coordinators
+    | SettingsRequest
     | HostRequest
     | Pong
     | JoinFailure
