@@ -62,7 +62,9 @@ class MeasuredJob:
         self._settings, self._start = settings, create_initial_state(settings, order_version)
         self._events = deque()
         self._planner = Planner(settings, self._start, 1, lambda _, e: self._events.append(e))
-        self._sequencer = Sequencer(settings, self._start, 0, 1, self._send_event)
+        self._sequencer = Sequencer(
+            settings, self._start, range(self._start.split_count), self._send_event
+        )
         sources = self._start.phase.sources
         self._corpora = [SyntheticCorpus(s.settings.row_count, long_row_count) for s in sources]
         self._layouts, self._tokens = LayoutCache(settings), np.zeros(10_000_000, np.int32)

@@ -19,7 +19,7 @@ def test_the_release_round_is_the_round_that_completes_the_step(drop_last, batch
     settings = replace(settings, drop_last=drop_last, batch_size_changes=batch_size_changes)
     omitted_steps = (OmittedSteps(2, 4, 0),)
     state = replace(create_initial_state(settings), omitted_steps=omitted_steps)
-    sequencer = Sequencer(settings, state.select_rank(3, 4), 3, 4, print)  # It owns no split.
+    sequencer = Sequencer(settings, state.select_rank(3, 4), [], print)  # It owns no split.
     changes = CursorChanges(sequencer.start.cursors, *[EMPTY_INTEGERS] * 3)
     builder, round_counts = sequencer.builder, []
     for index in range(30):

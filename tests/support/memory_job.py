@@ -103,7 +103,11 @@ class MemoryJob:
         )
         self.sequencers = [
             Sequencer(
-                settings, state.select_rank(rank, world_size), rank, world_size, outbox.append
+                settings,
+                state.select_rank(rank, world_size),
+                range(rank, state.split_count, world_size),
+                outbox.append,
+                world_size,
             )
             for rank, outbox in enumerate(self.outboxes)
         ]

@@ -23,7 +23,10 @@ class Rank:
     def __init__(self, settings, state, rank, world_size, corpus, layout) -> None:
         self._events = []
         owned_state = state.select_rank(rank, world_size)
-        self._sequencer = Sequencer(settings, owned_state, rank, world_size, self._events.append)
+        split_ids = range(rank, state.split_count, world_size)
+        self._sequencer = Sequencer(
+            settings, owned_state, split_ids, self._events.append, world_size
+        )
         self._corpus = corpus
         self._layout = layout
         self._bad_rows = []

@@ -1,10 +1,19 @@
 """What a rank's `Sequencer` and the run's `Planner` tell each other."""
 
+from collections.abc import Sequence
+
 from msgspec import Struct
 from msgspec.structs import replace
 
+from exactstream.order.ownership import select_owned
 from exactstream.order.splits import Ranges
-from exactstream.order.state import Phase, RowOutcome, SourcePhase, TokenRanges
+from exactstream.order.state import (
+    Phase,
+    RowOutcome,
+    SourcePhase,
+    TokenRanges,
+    select_owned_entries,
+)
 
 
 class Message(Struct, frozen=True, tag=True, array_like=True):
@@ -161,6 +170,12 @@ class PhaseChange(Message, frozen=True):
 
     def create_phase(self, previous: Phase) -> Phase:
         return replace(self.phase, sources=previous.sources).replace_sources(self.sources)
+
+    def select_splits(self, split_ids: Sequence[int]) -> "PhaseChange":
+        """Limit a change of all splits to the ascending `split_ids`."""
+        ranges = {index: select_owned(table, split_ids) for index, table in self.ranges.items()}
+        token_ranges = select_owned_entries(self.token_ranges, split_ids)
+        return PhaseChange(self.phase, self.sources, ranges, token_ranges)
 
 
 AuditEvent = (

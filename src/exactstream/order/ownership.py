@@ -4,8 +4,6 @@ from collections.abc import Sequence
 from itertools import chain
 from typing import TypeVar
 
-import numpy as np
-
 from exactstream.order.shuffle import IntArray
 
 T = TypeVar("T")
@@ -17,18 +15,18 @@ def get_owner(split_ids: SplitIds, world_size: int) -> SplitIds:
     return split_ids % world_size
 
 
-def get_owned_splits(split_count: int, rank: int, world_size: int) -> IntArray:
+def get_owned_splits(split_count: int, rank: int, world_size: int) -> range:
     """Return the IDs of the splits that `rank` owns, in ascending order."""
-    return np.arange(rank, split_count, world_size)
+    return range(rank, split_count, world_size)
 
 
-def select_owned(values: list[T], rank: int, world_size: int) -> list[T]:
-    """Return the entries of `values`, which has one per split, for the splits of `rank`."""
-    return values[rank::world_size]
+def select_owned(values: list[T], split_ids: Sequence[int]) -> list[T]:
+    """Return the entries of `values`, which has one per split or none, for `split_ids`."""
+    return [values[split_id] for split_id in split_ids] if values else []
 
 
 def merge_by_owner(rank_values: Sequence[Sequence[T]], split_count: int) -> list[T]:
-    """Invert `select_owned`. Raise `ValueError` unless each split has exactly one value."""
+    """Merge the values of all ranks. Raise `ValueError` unless each split has exactly one."""
     world_size, merged = len(rank_values), list(chain.from_iterable(rank_values))
     for rank, values in enumerate(rank_values):
         if len(values) != (owned_count := len(range(rank, split_count, world_size))):

@@ -3,13 +3,10 @@
 from collections import Counter
 from collections.abc import Callable, Iterable
 
-from msgspec.structs import replace
-
 from exactstream.errors import ConfigurationError, TooManyBadRowsError, TransformError
 from exactstream.order.epoch_steps import EpochSteps
 from exactstream.order.events import (
     Confirmation,
-    PhaseChange,
     PlannerEvent,
     Progress,
     SequencerEvent,
@@ -17,14 +14,13 @@ from exactstream.order.events import (
     SummaryReport,
     SummaryRequest,
 )
-from exactstream.order.ownership import get_owner, select_owned
+from exactstream.order.ownership import get_owned_splits, get_owner
 from exactstream.order.schedule import create_next_phase, create_schedule
 from exactstream.order.state import (
     NONDETERMINISM_MESSAGE,
     JobSettings,
     JobState,
     SourceSettings,
-    select_owned_entries,
 )
 from exactstream.order.transitions import PhaseTables, SourceSummaries, Transition, TransitionRules
 from exactstream.order.transitions_v1 import RulesV1
@@ -245,7 +241,6 @@ class Planner:
     def _change_phase(self, transition: Transition) -> None:
         phase, new_tables, new_token_ranges = transition
         old, split_count = self._phases[self.phase_index], self.start.split_count
-        sources = {i: s for i, s in enumerate(phase.sources) if s != old.phase.sources[i]}
         tables = [new_tables.get(index, table) for index, table in enumerate(old.split_tables)]
         token_ranges = {i: r for i, r in old.token_ranges.items() if i not in new_tables}
         self.phase_index += 1
@@ -257,9 +252,7 @@ class Planner:
         self._source_summaries.clear()
         self._progress.clear()
         self._progress_counts.clear()
-        header, world_size = replace(phase, sources=()), self._world_size
+        change, world_size = transition.describe_change(old.phase), self._world_size
         for worker in range(self._worker_count):
-            rank = worker % world_size
-            ranges = {i: select_owned(table, rank, world_size) for i, table in new_tables.items()}
-            owned = select_owned_entries(new_token_ranges, split_count, rank, world_size)
-            self._send_event(worker, PhaseChange(header, sources, ranges, owned))
+            split_ids = get_owned_splits(split_count, worker % world_size, world_size)
+            self._send_event(worker, change.select_splits(split_ids))

@@ -2,7 +2,7 @@
 
 import sys
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -19,7 +19,6 @@ from exactstream.order.events import (
     SummaryReport,
     SummaryRequest,
 )
-from exactstream.order.ownership import get_owned_splits
 from exactstream.order.queues import BAD_ROW_COUNT, CURSOR, TOKEN_OFFSET, QueueTable
 from exactstream.order.ragged import EMPTY_INTEGERS
 from exactstream.order.schedule import create_schedule
@@ -57,14 +56,14 @@ class Sequencer:
         self,
         settings: JobSettings,
         state: JobState,
-        rank: int,
-        world_size: int,
+        split_ids: Sequence[int],
         send_event: Callable[[SequencerEvent], None],
+        world_size: int = 1,
     ) -> None:
-        """`state` holds the splits of `rank` only."""
+        """`state` holds the ascending `split_ids` only. `world_size` decides `Step.is_even`."""
         sources = state.phase.sources
         self.split_count = state.split_count
-        self.split_ids = get_owned_splits(state.split_count, rank, world_size)
+        self.split_ids = np.array(split_ids, np.int64)
         self.source_names = tuple(source.settings.name for source in sources)
         self.source_epochs = np.array([source.epoch for source in sources], np.int64)
         self.schedule = create_schedule(state.phase, state.split_count)

@@ -6,6 +6,7 @@ an epoch of one source, or the part of one that a fractional `epoch_count` selec
 """
 
 from bisect import bisect_right
+from collections.abc import Sequence
 from typing import TypeVar
 
 from msgspec import Struct
@@ -271,11 +272,10 @@ TokenRanges = dict[int, tuple[TokenRange, ...]]  # One source's, by split ID.
 
 
 def select_owned_entries(
-    entries: dict[K, dict[int, T]], split_count: int, rank: int, world_size: int
+    entries: dict[K, dict[int, T]], split_ids: Sequence[int]
 ) -> dict[K, dict[int, T]]:
-    """Limit `entries`, which are by source and split ID, to the splits that `rank` owns."""
-    owned = get_owned_splits(split_count, rank, world_size).tolist() if entries else []
-    return {source: {i: e[i] for i in owned if i in e} for source, e in entries.items()}
+    """Limit `entries`, which are by source and split ID, to `split_ids`."""
+    return {source: {i: e[i] for i in split_ids if i in e} for source, e in entries.items()}
 
 
 class SourceCursors(Struct, frozen=True):
@@ -287,9 +287,9 @@ class SourceCursors(Struct, frozen=True):
     # if all are 0. A checksum is negated if a resume has accepted that the tokens may differ.
     token_checksums: list[int] = []
 
-    def select_rank(self, rank: int, world_size: int) -> "SourceCursors":
+    def select_splits(self, split_ids: Sequence[int]) -> "SourceCursors":
         fields = (self.cursors, self.token_offsets, self.token_checksums)
-        return SourceCursors(*(select_owned(values, rank, world_size) for values in fields))
+        return SourceCursors(*(select_owned(values, split_ids) for values in fields))
 
     def list_token_checksums(self) -> list[int]:
         return self.token_checksums or [0] * len(self.cursors)
@@ -379,10 +379,11 @@ class PendingSkipRows(Struct, frozen=True):
     fragments: dict[int, bytes]  # By split ID. See `order.step_rows`.
     other_fragments: tuple[bytes, ...] = ()  # Those of other ranks, which a rebalance can move.
 
-    def select_rank(self, split_count: int, rank: int, world_size: int) -> "PendingSkipRows":
-        owned = select_owned_entries({0: self.fragments}, split_count, rank, world_size)
+    def select_splits(self, split_count: int, split_ids: Sequence[int]) -> "PendingSkipRows":
+        owned = select_owned_entries({0: self.fragments}, split_ids)
         others = tuple(data for i, data in self.fragments.items() if i not in owned[0])
-        is_shared = world_size * sum(map(len, others)) <= _MAX_SHARED_FRAGMENT_BYTES
+        max_bytes = _MAX_SHARED_FRAGMENT_BYTES * len(split_ids) / split_count
+        is_shared = sum(map(len, others)) <= max_bytes
         return replace(self, fragments=owned[0], other_fragments=others if is_shared else ())
 
 
@@ -443,28 +444,30 @@ class JobState(Struct, frozen=True):
         return replace(self, phase=phase, slot=phase.first_round * self.split_count)
 
     def select_rank(self, rank: int, world_size: int) -> "JobState":
-        """Return this state with only the splits that `rank` owns, and one good sample row."""
+        return self.select_splits(get_owned_splits(self.split_count, rank, world_size))
+
+    def select_splits(self, split_ids: Sequence[int]) -> "JobState":
+        """Return this state with only the ascending `split_ids`, and one good sample row."""
         return JobState(
             self.split_count,
             self.step,
             self.slot,
             self.phase,
-            [select_owned(table, rank, world_size) for table in self.split_tables],
-            [cursors.select_rank(rank, world_size) for cursors in self.cursors],
+            [select_owned(table, split_ids) for table in self.split_tables],
+            [cursors.select_splits(split_ids) for cursors in self.cursors],
             self.bad_row_counts,
             {
                 name: [o for o in rows if not (o.error_type or o.is_filtered)][:1]
                 for name, rows in self.samples.items()
             },
-            select_owned_entries(self.token_ranges, self.split_count, rank, world_size),
+            select_owned_entries(self.token_ranges, split_ids),
             {name: replace(excluded, paths=()) for name, excluded in self.exclusions.items()},
             self.filtered_row_counts,
-            select_owned_entries(self.resume_blocks, self.split_count, rank, world_size),
+            select_owned_entries(self.resume_blocks, split_ids),
             self.omitted_steps,
             self.withheld_rows,
             pending_skip_rows=tuple(
-                rows.select_rank(self.split_count, rank, world_size)
-                for rows in self.pending_skip_rows
+                rows.select_splits(self.split_count, split_ids) for rows in self.pending_skip_rows
             ),
             listed_error_types=self.listed_error_types,
         )

@@ -3,7 +3,9 @@
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
-from exactstream.order.events import SplitSummary
+from msgspec.structs import replace
+
+from exactstream.order.events import PhaseChange, SplitSummary
 from exactstream.order.schedule_base import Schedule
 from exactstream.order.splits import Ranges, count_positions, divide_evenly, move_suffixes
 from exactstream.order.state import Phase, TokenRanges
@@ -26,6 +28,12 @@ class Transition(NamedTuple):
     phase: Phase
     split_tables: dict[int, list[Ranges]]
     token_ranges: dict[int, TokenRanges]  # Has an entry for each tail that was redistributed.
+
+    def describe_change(self, previous: Phase) -> PhaseChange:
+        """Return the event for all splits."""
+        sources = {i: s for i, s in enumerate(self.phase.sources) if s != previous.sources[i]}
+        header = replace(self.phase, sources=())
+        return PhaseChange(header, sources, self.split_tables, self.token_ranges)
 
 
 class TransitionRules(Protocol):

@@ -58,9 +58,8 @@ class PipelineClient(StepQueue):
         send_event: Callable[[SequencerEvent], None],
         fail_run: Callable[[Exception], None],
     ) -> None:
-        sequencer = Sequencer(
-            settings.job, state, settings.rank, settings.world_size, lambda _: None
-        )
+        split_ids = settings.list_split_ids(state.split_count)
+        sequencer = Sequencer(settings.job, state, split_ids, lambda _: None)
         super().__init__(settings, state, sequencer.start, stage)
         self.send_event = send_event
         self.fail_run = fail_run

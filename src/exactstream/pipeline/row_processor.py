@@ -163,7 +163,7 @@ class RowProcessor:
         self._recorder = recorder
         self._started_tasks: deque[_StartedTask] = deque()
         self.gate: ConfirmationGate[_EvaluatedTask] = ConfirmationGate(self, send_event)
-        self._needs_confirmation = pipeline.world_size * pipeline.replica_count > 1
+        self._needs_confirmation = pipeline.has_peers
         self._lists_as_numpy = pipeline.lists_as_numpy
         self._source_row_counts = np.zeros(len(names), np.int64)
         # By source and row ID. The value is None until the first part's task has finished.

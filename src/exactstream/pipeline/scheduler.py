@@ -60,8 +60,10 @@ class Scheduler:
         self._settings = settings
         self._progress = ProgressFilter(send_event)
         self.flush_progress = self._progress.flush_progress
+        split_ids = settings.list_split_ids(state.split_count)
+        self._pipeline_count = count = settings.estimate_pipeline_count(state.split_count)
         self.sequencer = Sequencer(
-            settings.job, state, settings.rank, settings.world_size, self._progress.add_event
+            settings.job, state, split_ids, self._progress.add_event, settings.world_size
         )
         names = self.sequencer.source_names
         sources = {i: settings.indexes[n] for i, n in enumerate(names) if n in settings.indexes}
@@ -72,8 +74,9 @@ class Scheduler:
         self._limits = PrefetchLimits(self._plan, settings.prefetch_rows, settings.has_transform)
         self._depth = self._limits.depth
         self._rank_share = len(self.sequencer.split_ids) / self.sequencer.split_count
+        rank = split_ids[0] % count if split_ids else 0
         self.read_policy = ReadPolicy(
-            self._plan.reads, settings.prefetch.request_count, settings.rank, settings.world_size
+            self._plan.reads, settings.prefetch.request_count, rank, count
         )
         self.next_resume_step_count = 0.0
         self._consumed_item_count = 0
@@ -237,7 +240,7 @@ class Scheduler:
 
     def _choose_limits(self) -> None:
         """Set the items up to which rows are transformed and read."""
-        batch_size, world_size = self._get_batch_size(), self._settings.world_size
+        batch_size, world_size = self._get_batch_size(), self._pipeline_count
         result_count, queue_count = self._limits.choose_distances(batch_size, world_size)
         self._result_item = self._consumed_item_count + result_count
         queue_item = self._consumed_item_count + queue_count if queue_count else 0.0

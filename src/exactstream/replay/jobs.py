@@ -213,7 +213,9 @@ class RowIdJob(SingleRankJob):
         super().__init__(interval, indexes)
         self._bad_row_ids = bad_row_ids
         self._layouts = LayoutCache(self._settings)
-        self.sequencer = Sequencer(self._settings, self._start, 0, 1, self._send_event)
+        self.sequencer = Sequencer(
+            self._settings, self._start, range(self._start.split_count), self._send_event
+        )
 
     def find_inexact_queues(
         self, boundary: StepBoundary, erased: Mapping[str, RowRanges], lookahead_count: int = 0
