@@ -12,7 +12,7 @@ import pytest
 from exactstream import BalanceOptions, Loader
 from exactstream.coordination.transport.network import NetworkThread
 from exactstream.errors import CoordinationError
-from exactstream.exchange import exchange, items, peers
+from exactstream.exchange import fetcher, items, peers
 from exactstream.exchange.messages import StepDemand
 from exactstream.exchange.planner import ExchangePlanner
 from tests.support.balanced_jobs import check_steps, get_row_length, read_reference_steps
@@ -79,7 +79,7 @@ def run_and_check(arguments):
 @pytest.mark.parametrize("fault", ["flip", "cut", "omit", "repeat"])
 def test_faulty_connections_cost_no_row(arguments, insert_proxies, monkeypatch, fault):
     monkeypatch.setattr(peers, "SILENCE_SECONDS", 0.5)
-    monkeypatch.setattr(exchange, "_DIRECT_RETRY_SECONDS", 0)
+    monkeypatch.setattr(fetcher, "_DIRECT_RETRY_SECONDS", 0)
     generator, faults = random.Random(0), []
 
     def change_data(data):

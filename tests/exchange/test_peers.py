@@ -1,4 +1,5 @@
 import asyncio
+import errno
 import socket
 from contextlib import AsyncExitStack, asynccontextmanager, closing
 
@@ -6,7 +7,7 @@ import psutil
 import pytest
 
 from exactstream.exchange import peers
-from exactstream.exchange.frames import CorruptFrameError, decode_frame, encode_frame
+from exactstream.exchange.frames import CorruptFrameError, decode_frame, encode_frame, read_frame
 from exactstream.exchange.peers import PeerClient, PeerServer
 
 KEY = b"key"
@@ -119,3 +120,46 @@ def test_more_consumers_than_connections_are_all_answered(monkeypatch):
             assert await asyncio.gather(*requests) == [b"ba"] * 50
 
     asyncio.run(send_requests())
+
+
+def test_silent_and_stalled_consumers_free_their_connections(monkeypatch):
+    monkeypatch.setattr(peers, "MAX_ACCEPTED_COUNT", 0)  # The server accepts one at a time.
+    monkeypatch.setattr(peers, "SILENCE_SECONDS", 0.2)
+
+    async def open_connection(address):
+        reader, writer = await asyncio.open_connection(*address)
+        nonce = await read_frame(reader, 64, None, b"")
+        proof = peers._compute_proof(KEY, b"consumer", 0, nonce)
+        writer.write(encode_frame(bytes(16) + proof, peers._HANDSHAKE))
+        return writer
+
+    async def open_connections():
+        async with run_server() as (address, requests), asyncio.timeout(60):
+            with (
+                closing(await open_connection(address)),  # It sends no request.
+                closing(await open_connection(address)) as writer,
+            ):
+                writer.write(encode_frame(bytes(32 << 20)))  # It never reads the reply.
+                (await open_connection(address)).close()
+            assert len(requests) == 1
+
+    asyncio.run(open_connections())
+
+
+def test_failing_accept_is_logged_once_and_retried(monkeypatch, caplog):
+    errors = [OSError(errno.EMFILE, "Too many open files")] * 3
+    accept = socket.socket.accept
+
+    def accept_after_errors(listener):
+        if errors:
+            raise errors.pop()
+        return accept(listener)
+
+    async def send_request():
+        async with run_server() as (address, _):
+            with closing(PeerClient(KEY)) as client:
+                assert await client.send_request(0, address, b"ab", 0) == b"ba"
+
+    monkeypatch.setattr(socket.socket, "accept", accept_after_errors)
+    asyncio.run(send_request())
+    assert caplog.text.count("Too many open files") == 1

@@ -16,7 +16,7 @@ from exactstream.exchange.encoding import UnencodableError, encode_item
 from exactstream.exchange.frames import MAX_BODY_BYTES
 from exactstream.order.packing import PackedSequences, split_sequence
 from exactstream.order.shuffle import IntArray
-from exactstream.order.steps import ROW_ID, Step
+from exactstream.order.steps import ROW_ID, Step, StepSummary
 from exactstream.packed_collator import count_targets
 
 REPLY_BYTES = 16 << 20  # A reply ends with the item that reaches this size.
@@ -24,9 +24,15 @@ _MAX_ITEM_BYTES = MAX_BODY_BYTES - 2 * REPLY_BYTES
 _MAX_COST = 1e15
 
 
-class ItemRequest(msgspec.Struct, frozen=True, array_like=True):
-    step: int
-    keys: bytes  # An int64 row of slot and fragment index for each item.
+class ReceivedItems(NamedTuple):
+    """A rank's batch. `ids` has the rows of `Step.ids`."""
+
+    values: list[Any]
+    ids: IntArray
+    keys: IntArray  # A row of slot and fragment index for each item.
+    microbatch_offsets: list[int]
+    summary: StepSummary
+    byte_count: int = 0  # An estimate from the items of other workers.
 
 
 class ItemReply(msgspec.Struct, frozen=True, array_like=True):

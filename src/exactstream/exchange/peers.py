@@ -7,11 +7,14 @@ never sent, because another process may have taken the port.
 
 import asyncio
 import hmac
+import logging
 import secrets
 import socket
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import closing, suppress
+from functools import partial
+from typing import cast
 
 from exactstream.exchange.frames import MAX_BODY_BYTES, encode_frame, read_frame
 from exactstream.exchange.messages import PeerAddress
@@ -28,6 +31,8 @@ _MAX_HANDSHAKE_BYTES = 64
 _READ_BUFFER_BYTES = 1 << 20
 _HANDSHAKE = b"handshake"  # As the `request` of a frame, it keeps a repeated proof from being one.
 
+logger = logging.getLogger(__name__)
+
 
 def _compute_proof(key: bytes, role: bytes, owner: int, nonce: bytes) -> bytes:
     return hmac.digest(key, b"%s %d %s" % (role, owner, nonce), "sha256")
@@ -43,6 +48,7 @@ class _Connection:
         self._reader, self._writer = reader, writer
         self._socket = writer.get_extra_info("socket")
         close_in_forks(self)
+        writer.transport.set_write_buffer_limits(0)
         with suppress(OSError):
             self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
 
@@ -57,9 +63,16 @@ class _Connection:
     ) -> bytes:
         return await read_frame(self._reader, max_bytes, timeout_seconds, request)
 
-    @property
-    def is_sending(self) -> bool:
-        return self._writer.transport.get_write_buffer_size() > 0
+    async def flush(self) -> None:
+        """Raise `TimeoutError` if the peer accepts no data for `SILENCE_SECONDS`."""
+        transport = self._writer.transport
+        while size := transport.get_write_buffer_size():
+            try:
+                async with asyncio.timeout(SILENCE_SECONDS):
+                    await self._writer.drain()
+            except TimeoutError:
+                if transport.get_write_buffer_size() == size:
+                    raise
 
     def close(self) -> None:
         self._writer.transport.abort()
@@ -72,50 +85,58 @@ class PeerServer:
         self._key = key
         self._worker = worker
         self._answer_request = answer_request
-        # Whether each has had an answer. The least recently used is first.
-        self._connections: dict[_Connection, bool] = {}
+        self._tasks: set[asyncio.Task[None]] = set()  # One for each accepted connection.
+        # Those that have had an answer and await a request. The least recently used is first.
+        self._idle_tasks: dict[asyncio.Task[None], None] = {}
 
     async def serve_peers(self, listening_socket: socket.socket) -> None:
         """Run until cancelled, and then close all connections."""
-        loop, tasks = asyncio.get_running_loop(), set[asyncio.Task[None]]()
+        loop, has_warned = asyncio.get_running_loop(), False
         listening_socket.setblocking(False)
         try:
             while True:
                 try:
                     accepted_socket, _ = await loop.sock_accept(listening_socket)
-                    connection = _Connection(*await asyncio.open_connection(sock=accepted_socket))
-                except OSError:  # The process has no free descriptor, or the peer has gone.
+                except OSError as error:  # Such as a lack of descriptors.
+                    if not (has_warned or isinstance(error, ConnectionError)):
+                        logger.warning("Cannot accept another worker's connection: %s", error)
+                        has_warned = True
                     await asyncio.sleep(_ACCEPT_RETRY_SECONDS)
                     continue
-                self._connections[connection] = False
-                tasks.add(task := loop.create_task(self._serve_peer(connection)))
-                task.add_done_callback(tasks.discard)
+                self._tasks.add(task := loop.create_task(self._serve_peer(accepted_socket)))
+                task.add_done_callback(partial(self._remove_peer, accepted_socket))
                 await self._enforce_connection_limit()
         finally:
-            for connection in self._connections:
-                connection.close()
+            for task in self._tasks:
+                task.cancel()
+
+    def _remove_peer(self, accepted_socket: socket.socket, task: asyncio.Task[None]) -> None:
+        self._tasks.discard(task)
+        self._idle_tasks.pop(task, None)
+        accepted_socket.close()  # A task that is cancelled before its start has no transport.
 
     async def _enforce_connection_limit(self) -> None:
         """Close an idle connection. Until there is one, new ones wait in the kernel's queue."""
-        while len(self._connections) > MAX_ACCEPTED_COUNT:
-            answered = (c for c, has_answer in self._connections.items() if has_answer)
-            if idle := next((c for c in answered if not c.is_sending), None):
-                del self._connections[idle]
-                idle.close()
+        while len(self._tasks) > MAX_ACCEPTED_COUNT:
+            if task := next(iter(self._idle_tasks), None):
+                task.cancel()
+                await asyncio.wait([task])
             else:
                 await asyncio.sleep(_ACCEPT_RETRY_SECONDS)
 
-    async def _serve_peer(self, connection: _Connection) -> None:
-        try:
-            with closing(connection), suppress(OSError):
+    async def _serve_peer(self, accepted_socket: socket.socket) -> None:
+        task = cast("asyncio.Task[None]", asyncio.current_task())
+        with suppress(OSError):
+            streams = await asyncio.open_connection(sock=accepted_socket)
+            with closing(_Connection(*streams)) as connection:
                 await self._authenticate_peer(connection)
+                request = await connection.receive_body(MAX_BODY_BYTES, SILENCE_SECONDS)
                 while True:
-                    request = await connection.receive_body(MAX_BODY_BYTES, None)
                     connection.send_body(self._answer_request(request), request)
-                    self._connections.pop(connection, None)
-                    self._connections[connection] = True
-        finally:
-            self._connections.pop(connection, None)
+                    await connection.flush()
+                    self._idle_tasks[task] = None
+                    request = await connection.receive_body(MAX_BODY_BYTES, None)
+                    del self._idle_tasks[task]
 
     async def _authenticate_peer(self, connection: _Connection) -> None:
         connection.send_body(nonce := secrets.token_bytes(_NONCE_BYTES))

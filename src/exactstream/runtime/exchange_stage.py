@@ -19,8 +19,8 @@ from exactstream.runtime.skip_checks import PendingSkipCheck
 from exactstream.threads import DaemonThreadPool, disable_wakeup_preemption
 
 if TYPE_CHECKING:  # A job that moves no item starts sooner without these modules.
-    from exactstream.exchange.exchange import ItemExchange, ReceivedItems
-    from exactstream.exchange.items import OwnedItems
+    from exactstream.exchange.exchange import ItemExchange
+    from exactstream.exchange.items import OwnedItems, ReceivedItems
 
 _Offer = list[tuple["OwnedItems", "Future[ReceivedItems]"]]
 
@@ -164,7 +164,7 @@ class ExchangeStage:
 
     def _receive_items(self, pending: PendingBatch, future: "Future[ReceivedItems]") -> None:
         if not (error := future.exception()):
-            pending.step.replace_items(*future.result())
+            pending.step.replace_items(*future.result()[:-1])
         pending.error, pending.has_items = error, True
         self._thread.submit_task(self._advance_steps)
 

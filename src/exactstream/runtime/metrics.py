@@ -37,7 +37,7 @@ def collect_metrics(run: Run, settings: PipelineSettings) -> LoaderMetrics:
         slow_transform_count=sum(monitor.slow_call_count for monitor in run.call_monitors),
         token_counts=step_queue.get_token_counts(),
         idle_fraction=delivery.idle_fraction,
-        received_byte_count=exchange.received_byte_count if exchange else 0,
-        relayed_byte_count=exchange.relayed_byte_count if exchange else 0,
+        received_byte_count=exchange.fetcher.received_byte_count if exchange else 0,
+        relayed_byte_count=exchange.fetcher.relayed_byte_count if exchange else 0,
         stall=run.get_stall(),
     )
