@@ -23,6 +23,7 @@ _Task = tuple[Callable[[], Any], Future[Any]]
 _Inbox = SimpleQueue[_Task | None]  # One thread's next task. None ends the thread.
 
 IDLE_TIMEOUT_SECONDS = 10.0
+WAIT_SLICE_SECONDS = 0.05  # An exception that another thread injects interrupts no blocking call.
 
 
 def disable_wakeup_preemption() -> None:
@@ -35,6 +36,17 @@ def disable_wakeup_preemption() -> None:
         with suppress(OSError):
             if os.sched_getscheduler(0) == os.SCHED_OTHER:
                 os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+
+
+def wait_for_result(future: Future[T]) -> T:
+    """Return `future.result()`. An asynchronous exception can interrupt the wait."""
+    wakeups: SimpleQueue[Future[T]] = SimpleQueue()
+    if not future.done():
+        future.add_done_callback(wakeups.put)
+    while not future.done():
+        with suppress(Empty):
+            wakeups.get(timeout=WAIT_SLICE_SECONDS)
+    return future.result()
 
 
 def map_requests(

@@ -4,7 +4,6 @@ import math
 from collections.abc import Callable
 
 from exactstream.checkpoint.records import CheckpointEntry
-from exactstream.coordination.channel import Channel
 from exactstream.coordination.messages import (
     CheckpointKey,
     CheckpointOutcome,
@@ -24,29 +23,33 @@ class PendingReports:
 
     def __init__(
         self,
-        channel: Channel,
+        send_message: Callable[[CursorReport | DependencyResult], object],
         timeouts: TimeoutOptions,
         finish_checkpoint: Callable[[CheckpointKey, CheckpointEntry | Exception], None],
     ) -> None:
         self.progress_time = -math.inf
-        self._channel = channel
+        self._send_message = send_message
         self._timeouts = timeouts
         self._finish_checkpoint = finish_checkpoint
         self._report_times: dict[CheckpointKey, float] = {}
         # For each unfinished `commit_after` future, the start of its timeout.
         self._dependency_times: dict[CheckpointKey, float] = {}
 
+    @property
+    def is_empty(self) -> bool:
+        return not self._report_times
+
     def send_report(self, report: CursorReport, now: float) -> None:
         self._report_times[report.key] = now
         if report.has_dependency:
             self._dependency_times[report.key] = now
-        self._channel.send_message(report)
+        self._send_message(report)
 
     def send_dependency_result(self, result: DependencyResult, now: float) -> None:
         if result.key in self._dependency_times:
             del self._dependency_times[result.key]
             self._report_times[result.key] = now
-            self._channel.send_message(result)
+            self._send_message(result)
             if result.refusal is None:  # Later model saves may have been queued behind this one.
                 self._dependency_times |= {k: now for k in self._dependency_times if k > result.key}
 

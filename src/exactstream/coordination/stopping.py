@@ -11,6 +11,7 @@ from concurrent.futures import Future
 from exactstream.coordination.membership import Membership
 from exactstream.coordination.messages import RunSettings, StopDecision, StopProposal, StopQuery
 from exactstream.errors import CoordinationError
+from exactstream.threads import wait_for_result
 
 
 class StopParticipant:
@@ -33,7 +34,7 @@ class StopParticipant:
             if not (self.is_requested or self._has_proposed):
                 self._next_step = max(self._next_step, step + 1)
                 return False
-        stop_step = self._decision.result()  # The session's timeouts end this wait.
+        stop_step = wait_for_result(self._decision)  # The session's timeouts end this wait.
         return stop_step is not None and step >= stop_step
 
     def create_proposal(self) -> StopProposal | None:

@@ -163,7 +163,9 @@ class WorkerSession:
         self._is_delivering = False
         self._generation = 0
         self._held_events: list[SequencerEvent] = []
-        self._reports = PendingReports(self.channel, timeouts, listener.finish_checkpoint)
+        self._reports = PendingReports(
+            self.channel.send_message, timeouts, listener.finish_checkpoint
+        )
         self._awaited = ""
         self._pipeline_error: Exception | None = None
         self._confirmation_end: str | None = None

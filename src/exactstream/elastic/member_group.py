@@ -1,0 +1,208 @@
+"""One call of `join_group`, and the worker's membership of that group."""
+
+import math
+from typing import Any, NamedTuple, Protocol
+
+from exactstream.checkpoint.records import CheckpointEntry
+from exactstream.coordination.messages import (
+    CheckpointKey,
+    CheckpointOutcome,
+    CursorReport,
+    DependencyResult,
+    StopDecision,
+    StopProposal,
+    StopQuery,
+)
+from exactstream.coordination.pending_reports import PendingReports
+from exactstream.coordination.stopping import StopParticipant
+from exactstream.elastic.member_links import CoordinatorLinks
+from exactstream.elastic.member_plans import FetchDepth, Fetcher, PlanQueue, StepListener
+from exactstream.elastic.messages import (
+    GroupEvent,
+    GroupRequest,
+    GroupStart,
+    MemberPlans,
+    Position,
+    ReceiptRequest,
+)
+from exactstream.errors import CheckpointError, GroupError, RunSupersededError
+from exactstream.options import TimeoutOptions
+
+
+class JoinRequest(NamedTuple):
+    """The fields of a `GroupJoin` that the trainer chooses."""
+
+    group_id: str
+    rank: int
+    world_size: int
+    replica_index: int
+    step: int
+    position: Position | None
+    timeout_seconds: float
+
+
+class GroupListener(StepListener, Protocol):
+    """The consumer's side of one `Membership`. No method may block."""
+
+    stop_participant: StopParticipant
+
+    def start_group(self, start: GroupStart) -> None: ...
+
+    def end_group(self, error: Exception) -> None:
+        """The join has failed, or no further step may be delivered."""
+
+    def finish_checkpoint(self, key: CheckpointKey, result: CheckpointEntry | Exception) -> None:
+        """Called exactly once for each report, also after the group's end."""
+
+
+class Membership:
+    """Any thread may create one. The consumer's side calls the first group of methods.
+
+    Attributes:
+        start, plans: Set once the group has started.
+        error: Why the join or the membership has ended.
+        receive_time: Of the last message from the group's coordinator.
+    """
+
+    def __init__(
+        self,
+        request: JoinRequest,
+        listener: GroupListener,
+        coordinators: CoordinatorLinks,
+        timeouts: TimeoutOptions,
+    ) -> None:
+        self.request = request
+        self.start: GroupStart | None = None
+        self.plans: PlanQueue | None = None
+        self.error: Exception | None = None
+        self.receive_time = math.inf
+        self._listener = listener
+        self._coordinators = coordinators
+        self._reports = PendingReports(self._send_report, timeouts, listener.finish_checkpoint)
+        # None while the coordinator knows the worker's connection as that of a member.
+        self._held_reports: list[CursorReport | DependencyResult] | None = []
+        self._stop_proposal: StopProposal | None = None
+
+    @property
+    def coordinator_id(self) -> str:
+        return self.start.coordinator_id if self.start else ""
+
+    @property
+    def awaits_outcomes(self) -> bool:
+        return not self._reports.is_empty
+
+    @property
+    def is_interrupted(self) -> bool:
+        """Whether a checkpoint that fails now does so because of a change or a lost coordinator."""
+        return self.error is not None or self._held_reports is not None
+
+    def record_consumption(self, position: Position, now: float) -> None:
+        if self.plans and not self.error:
+            self.plans.record_consumption(position, now)
+
+    def report_checkpoint(self, report: CursorReport, now: float) -> None:
+        if self.error:
+            self._listener.finish_checkpoint(report.key, _create_refusal(self.error))
+        else:
+            self._reports.send_report(report, now)
+
+    def report_dependency(self, result: DependencyResult, now: float) -> None:
+        self._reports.send_dependency_result(result, now)
+
+    def request_stop(self) -> None:
+        participant = self._listener.stop_participant
+        if self.start and not self.error and (proposal := participant.create_proposal()):
+            self._stop_proposal = proposal
+            self._send_request(proposal)
+
+    # The methods for `MemberSession`.
+
+    def handle_start(
+        self, start: GroupStart, depth: FetchDepth, fetcher: Fetcher, now: float
+    ) -> None:
+        self.start, self.receive_time, self._held_reports = start, now, None
+        self.plans = PlanQueue(start.position, depth, fetcher, self._listener, self._send_request)
+        self._listener.start_group(start)
+        if self._listener.stop_participant.is_requested:
+            self.request_stop()
+
+    def handle_event(self, event: GroupEvent, now: float) -> None:
+        message = event.message
+        if isinstance(message, CheckpointOutcome):
+            self._reports.handle_outcome(message, now)
+        elif isinstance(message, MemberPlans) and self.plans:
+            self.plans.add_plans(message)
+        elif isinstance(message, ReceiptRequest) and self.plans:
+            self.plans.add_receipt_request(message.stop_step)
+        elif isinstance(message, StopQuery):
+            self.request_stop()
+        elif isinstance(message, StopDecision):
+            self._listener.stop_participant.set_decision(message.step)
+
+    def handle_disconnect(self, reason: str) -> None:
+        """An outcome may be lost with the link, and none is sent again."""
+        if self._held_reports is None:
+            self._held_reports = []
+            self._abandon_reports(f"the connection to the coordinator was lost ({reason})")
+
+    def handle_reconnect(self) -> None:
+        held_reports, self._held_reports = self._held_reports or [], None
+        for report in held_reports:
+            self._send_request(report)
+        if self.plans:
+            self.plans.repeat_requests()
+        if self._stop_proposal:
+            self._send_request(self._stop_proposal)
+
+    def check_timers(self, now: float) -> None:
+        self._reports.check_timers(now)
+        if self.plans:
+            self.plans.check_timers()
+        if now - self.receive_time > self.request.timeout_seconds:
+            cause = (
+                f"the coordinator of group {self.request.group_id} has not answered for "
+                f"timeout_seconds={self.request.timeout_seconds:g}"
+            )
+            self.end(GroupError(cause), keeps_steps=True)
+            self._abandon_reports(cause)
+
+    def end(self, error: Exception, *, keeps_steps: bool = False) -> None:
+        """With `keeps_steps`, the consumer gets `error` only after the steps that it has."""
+        if self.error:
+            return
+        self.error = error
+        if not keeps_steps:
+            self._listener.end_group(error)
+        elif self.plans and not self.plans.has_ended:
+            self._listener.end_steps(error)
+        if self.plans:
+            self.plans.close()
+        stop_error = None if isinstance(error, GroupError) else error
+        self._listener.stop_participant.set_decision(None, stop_error)
+        if self._held_reports is not None:
+            self._reports.refuse_all(_create_refusal(error))
+
+    def close(self, error: Exception) -> None:
+        self.end(error)
+        self._abandon_reports(str(error))
+
+    def _abandon_reports(self, cause: str) -> None:
+        self._reports.abandon_committable(cause)
+        self._reports.refuse_all(_create_refusal(GroupError(cause)))
+
+    def _send_report(self, message: CursorReport | DependencyResult) -> None:
+        if self._held_reports is None:
+            self._send_request(message)
+        else:
+            self._held_reports.append(message)
+
+    def _send_request(self, message: Any) -> None:
+        if self.start and self._held_reports is None:
+            request = GroupRequest(self.start.run_number, message)
+            self._coordinators.send_message(self.start.coordinator_id, request)
+
+
+def _create_refusal(cause: Exception) -> Exception:
+    if isinstance(cause, RunSupersededError):
+        return cause
+    return CheckpointError(f"the checkpoint was refused: {cause}")

@@ -1,0 +1,210 @@
+"""A member's plans, from the request for them to their fetched items."""
+
+import math
+from collections import deque
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from functools import partial
+from typing import Protocol
+
+from exactstream.elastic.messages import (
+    Consumption,
+    MemberPlan,
+    MemberPlans,
+    PlanReceipt,
+    PlanRequest,
+    Position,
+)
+from exactstream.exchange.fetcher import MissingItemsError
+from exactstream.exchange.items import ReceivedItems
+from exactstream.exchange.messages import PeerAddress, RelayedReply, RelayedRequest
+
+_AHEAD_SECONDS = 4.0
+_MIN_DEPTH, _MAX_DEPTH = 2, 256  # In steps.
+_REFILL_DIVISOR = 3  # A request follows once this part of the depth has been consumed.
+_SMOOTHING = 1 / 8  # The weight of the newest value in a moving average.
+
+
+class Fetcher(Protocol):
+    def start_fetch(
+        self,
+        plan: MemberPlan,
+        addresses: Mapping[int, PeerAddress],
+        finish: Callable[[ReceivedItems | Exception], None],
+    ) -> Callable[[], object]:
+        """Return a function that cancels the fetch. `finish` is called later, and at most once."""
+
+    def handle_relay(self, message: RelayedRequest | RelayedReply) -> None: ...
+
+
+class StepListener(Protocol):
+    def add_step(self, plan: MemberPlan, items: ReceivedItems) -> None:
+        """Steps arrive in order."""
+
+    def end_steps(self, result: Position | Exception) -> None:
+        """What follows the added steps: the end of the data, or an error."""
+
+
+class FetchDepth:
+    """Estimates how many steps to fetch ahead. The estimates outlast a group."""
+
+    def __init__(self, max_bytes: float) -> None:
+        self._max_bytes = max_bytes
+        self._step_seconds = self._step_bytes = 0.0
+
+    def record_step_seconds(self, seconds: float) -> None:
+        seconds = min(seconds, _AHEAD_SECONDS)
+        self._step_seconds += (seconds - self._step_seconds) * (
+            _SMOOTHING if self._step_seconds else 1
+        )
+
+    def record_step_bytes(self, byte_count: int) -> None:
+        self._step_bytes = max(byte_count, self._step_bytes * (1 - _SMOOTHING))
+
+    def choose_depth(self, taken_count: int) -> int:
+        """The depth grows with a group's steps, so that early plans do not delay the first ones."""
+        depth = min(
+            _MAX_DEPTH,
+            _MIN_DEPTH + 2 * taken_count,
+            _AHEAD_SECONDS / self._step_seconds if self._step_seconds else math.inf,
+            self._max_bytes / self._step_bytes if self._step_bytes else math.inf,
+        )
+        return max(_MIN_DEPTH, int(depth))
+
+
+@dataclass(eq=False)
+class _Fetch:
+    plan: MemberPlan
+    is_repeated: bool
+    cancel: Callable[[], object] = lambda: None
+    result: ReceivedItems | Exception | None = None
+    needs_plan: bool = False
+
+
+class PlanQueue:
+    """Asks for a group's plans ahead of the consumer, and passes on their items in order.
+
+    Attributes:
+        position: That of the consumer.
+        fetched_step: The first step whose items the member lacks.
+        has_ended: Whether the listener has had `end_steps`, or the queue is closed.
+    """
+
+    def __init__(
+        self,
+        position: Position,
+        depth: FetchDepth,
+        fetcher: Fetcher,
+        listener: StepListener,
+        send_request: Callable[[Consumption | PlanRequest | PlanReceipt], None],
+    ) -> None:
+        self.position = position
+        self.fetched_step = self._planned_step = position.step
+        self.has_ended = False
+        self._depth = depth
+        self._fetcher = fetcher
+        self._listener = listener
+        self._send_request = send_request
+        self._fetches: dict[int, _Fetch] = {}  # By ascending step.
+        self._untaken_steps: deque[int] = deque()  # Planned, and perhaps fetched.
+        self._start_step = position.step
+        self._consumption = Consumption(position.step, position.step + 1)
+        self._end: Position | None = None
+        self._receipt_steps: set[int] = set()
+        self._taken_count = 0
+        self._take_time: float | None = None
+
+    def add_plans(self, message: MemberPlans) -> None:
+        if self.has_ended:
+            return
+        for plan in message.plans:
+            if previous := self._fetches.get(plan.step):
+                if previous.result is not None:
+                    continue
+                previous.cancel()
+            elif plan.step >= self._planned_step:
+                self._planned_step = plan.next_step
+                self._untaken_steps.append(plan.step)
+            else:
+                continue
+            self._fetches[plan.step] = fetch = _Fetch(plan, previous is not None)
+            finish = partial(self._finish_fetch, fetch)
+            fetch.cancel = self._fetcher.start_fetch(plan, message.addresses, finish)
+        self._end = message.end or self._end
+        self._pass_steps()
+
+    def add_receipt_request(self, stop_step: int) -> None:
+        self._receipt_steps.add(stop_step)
+        self._send_receipts()
+
+    def record_consumption(self, position: Position, now: float) -> None:
+        """The consumer has taken the steps before `position`."""
+        if position.step <= self.position.step:
+            return
+        self.position = position
+        while self._untaken_steps and self._untaken_steps[0] < position.step:
+            self._untaken_steps.popleft()
+            self._taken_count += 1
+        if self._take_time is not None:
+            self._depth.record_step_seconds(now - self._take_time)
+        self._take_time = now
+        self._request_plans()
+
+    def repeat_requests(self) -> None:
+        """The coordinator may lack the messages that were sent on an earlier connection."""
+        self._consumption = Consumption(self.position.step, self._consumption.stop_step)
+        self._send_request(self._consumption)
+
+    def check_timers(self) -> None:
+        for step, fetch in self._fetches.items():
+            if fetch.needs_plan:
+                fetch.needs_plan = False
+                self._send_request(PlanRequest(step))
+
+    def close(self) -> None:
+        self.has_ended = True
+        while self._fetches:
+            self._fetches.popitem()[1].cancel()
+
+    def _finish_fetch(self, fetch: _Fetch, result: ReceivedItems | Exception) -> None:
+        if self._fetches.get(fetch.plan.step) is not fetch:
+            return
+        if not isinstance(result, MissingItemsError):
+            fetch.result = result
+            self._pass_steps()
+        elif fetch.is_repeated:  # The coordinator has yet to notice the owner's loss.
+            fetch.needs_plan = True
+        else:
+            self._send_request(PlanRequest(fetch.plan.step))
+
+    def _pass_steps(self) -> None:
+        while (fetch := next(iter(self._fetches.values()), None)) and fetch.result is not None:
+            if isinstance(fetch.result, Exception):
+                self.close()
+                self._listener.end_steps(fetch.result)
+                return
+            del self._fetches[fetch.plan.step]
+            self.fetched_step = fetch.plan.next_step
+            self._depth.record_step_bytes(fetch.result.byte_count)
+            self._listener.add_step(fetch.plan, fetch.result)
+        if self._end and not self._fetches:
+            self.has_ended = True
+            self._listener.end_steps(self._end)
+        self._send_receipts()
+        self._request_plans()
+
+    def _send_receipts(self) -> None:
+        for stop_step in sorted(self._receipt_steps):
+            if self.has_ended or stop_step <= self.fetched_step:
+                self._receipt_steps.remove(stop_step)
+                self._send_request(PlanReceipt(stop_step))
+
+    def _request_plans(self) -> None:
+        if self.fetched_step == self._start_step:  # The first plan comes without a request.
+            return
+        depth, previous = self._depth.choose_depth(self._taken_count), self._consumption
+        stop_step = max(previous.stop_step, self._planned_step + depth - len(self._untaken_steps))
+        new_step_count = stop_step - previous.stop_step if not self._end else 0
+        if max(new_step_count, self.position.step - previous.step) >= -(-depth // _REFILL_DIVISOR):
+            self._consumption = Consumption(self.position.step, stop_step)
+            self._send_request(self._consumption)
