@@ -91,6 +91,10 @@ class SocketConnection(asyncio.BufferedProtocol):
     def connection_lost(self, error: Exception | None) -> None:
         if self._check_timer:
             self._check_timer.cancel()
+        if isinstance(error, ConnectionError):
+            with suppress(OSError):  # After a failed write, asyncio ignores the unread frames.
+                while not self.is_closed and (data := os.read(self.fileno(), _MAX_READ_BYTES)):
+                    self.data_received(data)
         if not self.is_closed:
             self.is_closed = True
             self._handle_close(self, _describe_loss(error))
