@@ -142,6 +142,9 @@ def run_job(arguments, world_size, step_count=None):
                 columns += [batch.source_names, batch.source_epochs]
             items = ([*item, batch.epoch] for item in zip(*columns, strict=True))
             steps[batch.step] += zip(batch.split_ids, batch.slots, items, strict=True)
+            assert (np.diff(batch.slots) > 0).all(), f"step {batch.step} has slots {batch.slots}"
+    for step, entries in steps.items():
+        assert len({slot for _, slot, _ in entries}) == len(entries), f"step {step} repeats a slot"
     return [[step, [item for _, _, item in sorted(items)]] for step, items in steps.items()]
 
 

@@ -170,6 +170,10 @@ def test_one_worker_per_machine_requests_the_address_and_the_marker(
             assert [loader.run_number for loader in loaders] == [1] * 7
             wait_until(lambda: request_counts)
             assert sum(count > 0 for count in request_counts[0]) == 1
+            wait_until(lambda: len(request_counts) == 7)
+            counts = [lo._resources.checkpoint_store.statistics.request_count for lo in loaders]
+            del counts[request_counts[0].index(max(request_counts[0]))]
+            assert max(counts) <= 1  # One listing, and no request for the marker.
             for loader in loaders:
                 loader.close()
 

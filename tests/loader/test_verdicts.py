@@ -44,12 +44,19 @@ def configure_transform(transform_row, **options):
 
 def create_faulty_transform(is_faulty, mode=None):
     """Return a transform that rejects IDs ending in 33, and fails if `is_faulty(call_number)`."""
-    call_numbers = multiprocessing.RawArray("q", 1) if mode == CONCURRENT_MODE else [0]
+    shared_count = multiprocessing.Value("q") if mode == CONCURRENT_MODE else None
+    call_numbers = count(1)
+
+    def take_call_number():
+        if shared_count is None:
+            return next(call_numbers)
+        with shared_count.get_lock():
+            shared_count.value += 1
+            return shared_count.value
 
     def transform_row(row):
-        call_numbers[0] += 1
         row_id = row.pop("id")
-        if is_faulty(call_numbers[0]):
+        if is_faulty(take_call_number()):
             raise KeyError("CUDA error: unspecified launch failure")  # A type of bad rows.
         if row_id % 100 == 33:
             raise ValueError("rejected")

@@ -110,6 +110,27 @@ def give_later_row_in_partial_step(sample):
     batch.items[-1] = sample.next_batch.items[-1]
 
 
+@register_alteration()
+def add_step_that_no_run_completed(sample):
+    """Rank 0 alone receives three steps, with settings that no other run had. This is correct."""
+    log = add_replay(sample)
+    log[0].global_batch_size += 1
+    batches = records.select_records([log], records.Received)
+    del log[log.index(batches[2]) + 1 :]
+    return batches[:3]
+
+
+@register_alteration("partial_step")
+def give_later_round_in_step_that_no_run_completed(sample):
+    add_step_that_no_run_completed(sample)[-1].items[-1] = sample.worker.batches[3].items[-1]
+
+
+@register_alteration("partial_step")
+def give_earlier_round_in_step_that_no_run_completed(sample):
+    _, previous_batch, batch = add_step_that_no_run_completed(sample)
+    batch.items[0], previous_batch.items[-1] = previous_batch.items[-1], batch.items[0]
+
+
 def add_replay(sample):
     """Add a read-only copy of the last run, in which only rank 0 received batches."""
     log = copy.deepcopy(sample.worker.log)

@@ -30,11 +30,14 @@ def check_slots(items, split_count):
 
 
 def check_default_batch(batch, rank, world_size, step_items):
-    """Where the owners' counts are even, split s stays on rank `s % world_size`."""
+    """Rank `s % world_size` keeps all items of its splits s that fit into its batch."""
     if batch.items != sort_items([batch]):
         yield "batch_order", f"rank {rank} has slots {[item.slot for item in batch.items]}"
     owned = [[i for i in step_items if i.split_id % world_size == r] for r in range(world_size)]
-    if max(map(len, owned)) - min(map(len, owned)) <= 1 and batch.items != owned[rank]:
+    is_even = max(map(len, owned)) - min(map(len, owned)) <= 1
+    kept_count = sum(item in owned[rank] for item in batch.items)
+    gives_needlessly = kept_count < min(len(owned[rank]), len(batch.items))
+    if gives_needlessly or (is_even and batch.items != owned[rank]):
         yield "needless_move", f"rank {rank} has splits {[i.split_id for i in batch.items]}"
 
 

@@ -423,7 +423,8 @@ def record_scripted_job(job_name, directory, *, epoch_count, **last_options):
 
     try:
         run_launch(step_count=20)
-        skip_count = 3 * campaign.can_skip_steps()
+        skip_count = 0 if campaign.job.batch_size_target else 3
+        assert campaign.can_skip_steps() == bool(skip_count)
         client.roll_back_job(campaign.checkpoint_location, campaign.record_directory, skip_count)
         run_launch(step_count=20)
         run_launch(step_count=20, read_only=[], replica_count=2)

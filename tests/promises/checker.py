@@ -213,6 +213,7 @@ CHECKS = (
     row_checks.check_step_sizes,
     row_checks.check_replicas,
     row_checks.check_step_equality,
+    row_checks.check_partial_steps,
     row_checks.check_assignments,
     row_checks.check_elastic_sequence,
     row_checks.check_exactly_once,

@@ -124,6 +124,39 @@ def check_step_equality(history):
             yield "step_equality", f"step {step_key[1]} has {item_key} in only some runs"
 
 
+def check_partial_steps(history):
+    """Bound the slots of each step by its neighbors, also if no run completed it."""
+
+    def get_step_key(run, step):
+        return tuple(change for change in run.settings_changes if change[0] <= step), step
+
+    def get_order_key(run):
+        """Without a mixture or dropped rows, the occupied slots depend on no setting."""
+        return run.settings_changes if history.job.is_mixture or history.job.drop_last else ()
+
+    runs = (*history.reference_runs, *history.runs)
+    step_slots, occupied_slots = defaultdict(set), defaultdict(set)
+    for run in runs:
+        for step, batches in run.batches.items():
+            slots = {item.slot for batch in batches.values() for item in batch.items}
+            step_slots[get_step_key(run, step)] |= slots
+            occupied_slots[get_order_key(run)] |= slots
+    complete_keys = {get_step_key(run, step) for run in runs for step in run.complete_steps}
+    for run in history.runs:
+        for step in run.batches.keys() - run.complete_steps.keys():
+            slots, previous_key = step_slots[get_step_key(run, step)], get_step_key(run, step - 1)
+            if not slots:
+                continue
+            previous_slot = max(step_slots[previous_key], default=-1)
+            if min(slots) <= previous_slot:
+                yield "partial_step", f"{run}, step {step}: {min(slots)} follows {previous_slot}"
+            start = previous_slot + 1 if previous_key in complete_keys else min(slots)
+            span = occupied_slots[get_order_key(run)].intersection(range(start, max(slots) + 1))
+            slot_count = min(batch.global_slot_count for batch in run.batches[step].values())
+            if len(span) > slot_count:
+                yield "partial_step", f"{run}, step {step}: {slot_count} slots span {len(span)}"
+
+
 def check_assignments(history, checker=None):
     """A step that only some ranks received has the items that any comparable run got."""
     checker = checker or AssignmentChecker()

@@ -41,6 +41,7 @@ def recording(tmp_path_factory, minio_server):
             job.add_rebuilt_source()
             job.fork_job()
             runner.change_index_under_run()
+            runner.return_unpicklable_results()
             runner.run_job(round_count=0)
         yield job, launches
 
@@ -49,6 +50,7 @@ def test_job_keeps_the_promises(recording):
     job, _ = recording
     assert job.violations == []
     assert job.counts["skipped_steps"] and job.counts["takedowns"]
+    assert job.counts["unpicklable_result_errors"]
 
 
 def alter_launch(job, logs, violation_name):

@@ -1,14 +1,17 @@
 """The short promise check. `python -m tests.promises campaign DIRECTORY` is the long one."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from tests.promises import client
 from tests.promises.alterations import ALTERATIONS, Sample
+from tests.promises.assignment_checks import check_default_batch
 from tests.promises.campaign import Campaign, check_timeout_errors, record_job, record_scripted_job
 from tests.promises.checker import find_violations
 from tests.promises.history import History, read_history
 from tests.promises.launch import NO_FAULT_OPTIONS
-from tests.promises.records import Closed, PeerFaultInjected, SaveFinished, read_logs
+from tests.promises.records import Closed, Item, PeerFaultInjected, SaveFinished, read_logs
 from tests.promises.row_checks import check_exactly_once
 
 FRAGMENT_OPTIONS = {"balance": '{"unit": "fragment", "max_microbatch_tokens": 24}'}
@@ -58,6 +61,17 @@ def test_altered_histories_violate_the_promises(job_name, epoch_count, last_opti
         if altered_job_name == job_name:
             violations = find_violations_after(alter_sample, tmp_path / "records")
             assert expected_names <= violations.keys(), alter_sample.__name__
+            assert expected_names or not violations, alter_sample.__name__
+
+
+def test_needless_move_is_found_in_an_uneven_step():
+    def list_violations(slots):
+        batch = SimpleNamespace(items=[items[slot] for slot in slots])
+        return [name for name, _ in check_default_batch(batch, 1, 2, list(items.values()))]
+
+    items = {slot: Item(slot % 2, "web", 0, slot, "", slot, 0) for slot in (0, 1, 2, 4)}
+    assert list_violations([1, 4]) == []
+    assert list_violations([2, 4]) == ["needless_move"]
 
 
 def test_only_timeouts_excuse_a_launch_that_failed_without_a_fault():

@@ -32,6 +32,8 @@ def alter_branch(branch, bad_rows, violation_name):
             branch.skips[1] = step
         case "batch_order":
             branch.launch_batches[0][0].items.reverse()
+        case "slot":
+            step.items[-1].slot = branch.steps[1].items[-1].slot
         case "content":
             step.items[0].value.token_ids[0] += 1
         case "next_token":
@@ -54,7 +56,7 @@ def alter_branch(branch, bad_rows, violation_name):
     [
         *("gap", "duplicate", "step_size", "step_equality", "step_numbers", "content", "labels"),
         *("skipped_row_delivered", "next_token", "batch_fields", "drop_last", "bad_row_list"),
-        *("bad_row_delivered", "batch_order"),
+        *("bad_row_delivered", "batch_order", "slot"),
     ],
 )
 def test_altered_launch_violates_the_promises(tmp_path, violation_name):

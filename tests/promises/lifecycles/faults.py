@@ -83,6 +83,18 @@ class FaultRunner:
             launch.wait_for_workers(set(launch.ranks) - {late_rank} if late_rank else [index])
             launch.send_signal(signal.SIGCONT)
 
+    def return_unpicklable_results(self):
+        """The launch must raise. Later launches then show that those rows did not become bad."""
+        error_types = {"TransformError", *TIMEOUT_ERROR_TYPES}
+        with self.run_launch(0, error_types, has_unpicklable_results=True) as launch:
+            launch.wait_until(
+                lambda: self.list_errors(launch) or launch.has_exited_worker(), "an error"
+            )
+            errors = self.list_errors(launch)
+        if not self.has_ended and not any("injected pickling" in e.message for e in errors):
+            self.job.violations.append(("unpicklable_result", f"{launch.name} raised {errors}"))
+        self.job.counts["unpicklable_result_errors"] += bool(errors)
+
     def kill_during_start(self):
         """Kill around the start record, the replay of skips and the first reads."""
         with self.run_launch(step_seconds=60) as launch:
@@ -148,9 +160,11 @@ class FaultRunner:
         job, faults = self.job, [self.take_steps, self.change_index_under_run]
         if self.proxy:
             faults += [self.fail_requests, self.delay_requests, self.fail_read_ahead, faults[-1]]
-        for _ in range(round_count):
+        for round_index in range(round_count):
             starts = [self.fail_constructor, self.kill_during_start, self.fail_before_late_rank]
             starts = [start for start in starts if self.generator.random() < 0.2]
+            if job.has_transform and not job.settings.sequence_length and round_index % 4 == 1:
+                starts.append(self.return_unpicklable_results)
             for inject_fault in (*starts, self.generator.choice(faults)):
                 print(inject_fault.__name__, flush=True)
                 inject_fault()

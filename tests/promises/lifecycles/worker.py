@@ -30,6 +30,12 @@ class WorkerArguments(msgspec.Struct):
     retry_timeout_seconds: float = 600
     launch_error_seconds: float = exactstream.TimeoutOptions().launch_error_seconds
     failing_process_index: int | None = None
+    has_unpicklable_results: bool = False
+
+
+class UnpicklableDigest(str):
+    def __reduce__(self):
+        raise TypeError("injected pickling failure")
 
 
 def keep_row(modulus, row):
@@ -41,12 +47,14 @@ def digest_row(row):
     return corpus.digest_row(row) if "text" in row else str(list(map(int, row["token_ids"])))
 
 
-def create_transform(is_packed, has_unencodable_results, is_batched):
+def create_transform(is_packed, has_unencodable_results, has_unpicklable_results, is_batched):
     def transform_row(row):
         if row.get("is_rejected"):
             raise ValueError("rejected")
         if is_packed:
             return corpus.tokenize_row(row) if "text" in row else row["token_ids"]
+        if has_unpicklable_results and not keep_row(7, row):
+            return UnpicklableDigest(digest_row(row))
         is_unencodable = has_unencodable_results and not keep_row(7, row)
         return (client.UnencodableDigest if is_unencodable else str)(digest_row(row))
 
@@ -70,8 +78,8 @@ def create_loader(arguments, process_index, process_count):
     if isinstance(sizes := keywords["global_batch_size"], dict):  # JSON keys are strings.
         keywords["global_batch_size"] = {int(step): size for step, size in sizes.items()}
     has_unencodable_results = choose([False, True])
-    flags = (bool(packing), has_unencodable_results, "batch_size" in pool)
-    transform = wrap_function(create_transform, *flags)
+    flags = (bool(packing), has_unencodable_results, arguments.has_unpicklable_results)
+    transform = wrap_function(create_transform, *flags, "batch_size" in pool)
     return exactstream.Loader(
         sources if len(sources) > 1 else sources["default"],
         transform=transform if arguments.has_transform else None,

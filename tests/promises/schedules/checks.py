@@ -1,8 +1,12 @@
 """Checks a finished branch. Each check yields `(violation name, description)`."""
 
 from collections import Counter, defaultdict
+from itertools import pairwise
+
+from msgspec.structs import replace
 
 from tests.promises import corpus
+from tests.promises.assignment_checks import check_slots
 from tests.promises.row_checks import list_token_ranges
 from tests.promises.schedules.launch import VERSIONS, is_target, tokenize_row
 
@@ -123,6 +127,19 @@ def has_early_weights(step, number):
     return any(weights.get(item.source) == 0 for item in step.items)
 
 
+def list_items(step, ignores_slots):
+    """A new schedule entry shifts the later slot numbers."""
+    return step and [replace(item, slot=0) if ignores_slots else item for item in step.items]
+
+
+def check_slot_order(job, branch):
+    items = [item for _, step in sorted(branch.steps.items()) for item in step.items]
+    yield from check_slots(items, job.loader_keywords["split_count"])
+    for item, next_item in pairwise(items):
+        if next_item.slot <= item.slot:
+            yield "slot", f"slot {next_item.slot} follows slot {item.slot}"
+
+
 def check_step_equality(job, old, new, first_number):
     """Up to the first step with other settings, a launch repeats the previous launch."""
     # A skip that the previous launch had cancelled moves rows only from its other settings on.
@@ -147,5 +164,5 @@ def check_step_equality(job, old, new, first_number):
             return
         if number not in new.skips:
             job.counts.update(compared_steps=1, steps_after_undone_cancels=bool(restored))
-            if (old_step and old_step.items) != (new_step and new_step.items):
+            if list_items(old_step, has_changed) != list_items(new_step, has_changed):
                 yield "step_equality", f"step {number}"

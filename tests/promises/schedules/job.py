@@ -87,6 +87,7 @@ class Job:
     def check_launch(self, branch, bad_rows):
         start = self.parent.next_number
         yield from checks.check_steps(self, branch, start)
+        yield from checks.check_slot_order(self, branch)
         yield from checks.check_rows(self, branch, bad_rows)
         for batches in branch.launch_batches:
             yield from self.assignment_checker.check_step(dict(enumerate(batches)), len(batches))

@@ -141,8 +141,6 @@ def run_launch(job, parent, world_size, saved_numbers):
             pair for batch, labels in batches for pair in zip(batch.items, labels, strict=True)
         ]
         items, labels = map(list, zip(*sorted(pairs, key=lambda p: p[0].slot), strict=True))
-        for index, item in enumerate(items):  # A new schedule entry shifts the later slot numbers.
-            item.slot = index
         ((number, is_last),) = {(batch.step, batch.is_last_in_epoch) for batch, _ in batches}
         assert number not in steps, f"step {number} was consumed"
         steps[number] = Step(job.arguments, parent.skips, items, labels, is_last)
