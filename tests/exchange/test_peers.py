@@ -14,12 +14,12 @@ KEY = b"key"
 
 
 @asynccontextmanager
-async def run_server(worker=0, key=KEY):
+async def run_server(worker=0, key=KEY, reply=None):
     requests = []
 
     def answer_request(body):
         requests.append(body)
-        return body[::-1]
+        return reply or body[::-1]
 
     with socket.create_server(("127.0.0.1", 0)) as listener:
         task = asyncio.create_task(PeerServer(key, worker, answer_request).serve_peers(listener))
@@ -126,20 +126,20 @@ def test_silent_and_stalled_consumers_free_their_connections(monkeypatch):
     monkeypatch.setattr(peers, "MAX_ACCEPTED_COUNT", 0)  # The server accepts one at a time.
     monkeypatch.setattr(peers, "SILENCE_SECONDS", 0.2)
 
-    async def open_connection(address):
+    async def open_connection(address, *requests):
         reader, writer = await asyncio.open_connection(*address)
         nonce = await read_frame(reader, 64, None, b"")
         proof = peers._compute_proof(KEY, b"consumer", 0, nonce)
         writer.write(encode_frame(bytes(16) + proof, peers._HANDSHAKE))
+        writer.writelines(map(encode_frame, requests))
         return writer
 
     async def open_connections():
-        async with run_server() as (address, requests), asyncio.timeout(60):
+        async with run_server(reply=bytes(32 << 20)) as (address, requests), asyncio.timeout(60):
             with (
                 closing(await open_connection(address)),  # It sends no request.
-                closing(await open_connection(address)) as writer,
+                closing(await open_connection(address, b"slots")),  # It never reads the reply.
             ):
-                writer.write(encode_frame(bytes(32 << 20)))  # It never reads the reply.
                 (await open_connection(address)).close()
             assert len(requests) == 1
 
