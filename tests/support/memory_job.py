@@ -88,7 +88,7 @@ def list_items(step):
 
 
 class MemoryJob:
-    def __init__(self, settings, state, world_size, get_lengths, generator):
+    def __init__(self, settings, state, world_size, get_lengths, generator, recorders=None):
         """`get_lengths(source_name, epoch)` returns the sequential model's list of lengths."""
         self.get_lengths = get_lengths
         self.generator = generator
@@ -108,6 +108,7 @@ class MemoryJob:
                 range(rank, state.split_count, world_size),
                 outbox.append,
                 world_size,
+                recorders and recorders[rank],
             )
             for rank, outbox in enumerate(self.outboxes)
         ]

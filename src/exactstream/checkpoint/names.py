@@ -16,6 +16,7 @@ SKIPPED_ROW_DIRECTORY = "skipped-rows"
 STATUS_DIRECTORY = "status"
 SAMPLE_DIRECTORY = "run-samples"
 SAVED_MODEL_DIRECTORY = "saved-models"
+STEP_LOG_DIRECTORY = "step-log"
 FENCE_REQUEST_DIRECTORY = "fence-requests"
 RUN_DIRECTORIES = (
     STATUS_DIRECTORY,
@@ -51,6 +52,14 @@ def get_record_name(number: int) -> str:
     return f"{LOG_DIRECTORY}/{number:012d}"
 
 
+def get_segment_name(lineage_id: str, number: int) -> str:
+    return f"{STEP_LOG_DIRECTORY}/{lineage_id}/{number:012d}"
+
+
+def get_lineage_index_name(lineage_id: str) -> str:
+    return f"{STEP_LOG_DIRECTORY}/{lineage_id}/index"
+
+
 def get_file_table_name(fingerprint: str) -> str:
     return f"{FILE_TABLE_DIRECTORY}/{fingerprint}"
 
@@ -60,6 +69,8 @@ def is_own_name(name: str) -> bool:
     directory = name.removeprefix(REDACTED_PREFIX).partition("/")[0]
     if directory == ROW_CACHE_DIRECTORY:
         return re.fullmatch(rf"{directory}/(heads|rows)/[0-9]+-[0-9a-f-]+", name) is not None
+    if directory == STEP_LOG_DIRECTORY:
+        return re.fullmatch(rf"{directory}/[0-9]+-[0-9a-f]+/([0-9]{{12}}|index)", name) is not None
     if directory in (MANIFEST_DIRECTORY, BAD_ROW_DIRECTORY, SETTINGS_DIRECTORY):
         return parse_record_number(name) is not None
     pattern = "[0-9]{12}" if directory in RUN_DIRECTORIES else "[0-9a-f]{16,}"

@@ -150,21 +150,27 @@ class ResultBuffer:
         self._compact_rows()
         return TakenItems(items, row_ids, cursors, bad_rows, filtered_indices)
 
-    def truncate_queues(
-        self, queue_ids: IntArray, stop_indices: IntArray
-    ) -> tuple[list[BadRow], int]:
-        """Discard the results from `stop_indices` on. Return their bad rows and filtered count."""
+    def truncate_queues(self, queue_ids: IntArray, stop_indices: IntArray) -> int:
+        """Discard the results from `stop_indices` on. Return how many of them were filtered."""
         max_counts = self._table.counts.copy()
         max_counts[queue_ids] = stop_indices - self._queues.cursors[queue_ids, CURSOR]
         if (max_counts >= self._table.counts).all():
-            return [], 0
+            return 0
         records, removed = self._merge_rows(), self._table.truncate_queues(max_counts)
-        bad_rows = self._pop_bad_rows(removed)
+        self._pop_bad_rows(removed)
         filtered_count = int(np.count_nonzero(records[removed, STATUS] == FILTERED))
         self._compact_rows()
         offsets, starts = compute_offsets(self._table.records[:, LENGTH]), self._table.starts
         self._unit_counts = offsets[starts + self._table.counts] - offsets[starts]
-        return bad_rows, filtered_count
+        return filtered_count
+
+    def list_bad_rows(self, queue_ids: IntArray) -> list[tuple[int, BadRow]]:
+        """Return the bad rows that some queues hold, each with its offset in `queue_ids`."""
+        records, counts = self._merge_rows(), self._table.counts[queue_ids]
+        statuses = records[expand_ranges(self._table.starts[queue_ids], counts), STATUS]
+        offsets = np.arange(len(queue_ids)).repeat(counts)[is_listed := _is_listed(statuses)]
+        rows = [self._bad_rows[status] for status in statuses[is_listed].tolist()]
+        return list(zip(offsets.tolist(), rows, strict=True))
 
     def summarize_queues(
         self, queue_ids: IntArray, needs_lengths: bool, lookahead_counts: IntArray

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from exactstream.order.ownership import select_owned
 from exactstream.order.splits import Ranges
 from exactstream.order.state import (
+    BadRow,
     Phase,
     RowOutcome,
     SourcePhase,
@@ -27,6 +28,24 @@ class Progress(Message, frozen=True):
     ready_round: int
     # The sources with an exhausted split in `ready_round`, once that round is evaluated.
     exhausted_sources: tuple[int, ...] = ()
+
+
+class PassedRow(Struct, frozen=True, array_like=True, gc=False):
+    """A bad row that position `item_number + 1` is the first to have passed."""
+
+    item_number: int
+    split_id: int
+    row: BadRow
+
+
+class SlotReport(Message, frozen=True):
+    """The `ItemChanges` of one pipeline's splits, from `start_item` to `stop_item`."""
+
+    start_item: int
+    stop_item: int
+    records: bytes = b""
+    filtered_counts: bytes = b""
+    bad_rows: list[PassedRow] = []
 
 
 class SplitSummary(Struct, frozen=True, array_like=True):
@@ -187,6 +206,6 @@ AuditEvent = (
     | ProbeReport
     | ProbeFailure
 )
-SequencerEvent = Progress | SummaryReport | PrefetchFailure | AuditEvent
+SequencerEvent = Progress | SlotReport | SummaryReport | PrefetchFailure | AuditEvent
 AuditorEvent = ProbeRequest | FailureVerdict  # Each is for one worker, and not for its replicas.
 PlannerEvent = Confirmation | SummaryRequest | PhaseChange | AuditorEvent

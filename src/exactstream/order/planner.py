@@ -239,12 +239,10 @@ class Planner:
             )
 
     def _change_phase(self, transition: Transition) -> None:
-        phase, new_tables, new_token_ranges = transition
+        phase = transition.phase
         old, split_count = self._phases[self.phase_index], self.start.split_count
-        tables = [new_tables.get(index, table) for index, table in enumerate(old.split_tables)]
-        token_ranges = {i: r for i, r in old.token_ranges.items() if i not in new_tables}
         self.phase_index += 1
-        self._phases[self.phase_index] = PhaseTables(phase, tables, token_ranges | new_token_ranges)
+        self._phases[self.phase_index] = transition.apply_to(old)
         self._epoch_steps.end_phase(self._schedule, phase)
         self._schedule = create_schedule(phase, split_count)
         self._request = None

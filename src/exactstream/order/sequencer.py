@@ -19,6 +19,7 @@ from exactstream.order.events import (
     SummaryReport,
     SummaryRequest,
 )
+from exactstream.order.item_changes import ItemRecorder
 from exactstream.order.queues import BAD_ROW_COUNT, CURSOR, TOKEN_OFFSET, QueueTable
 from exactstream.order.ragged import EMPTY_INTEGERS
 from exactstream.order.schedule import create_schedule
@@ -59,6 +60,7 @@ class Sequencer:
         split_ids: Sequence[int],
         send_event: Callable[[SequencerEvent], None],
         world_size: int = 1,
+        recorder: ItemRecorder | None = None,
     ) -> None:
         """`state` holds the ascending `split_ids` only. `world_size` decides `Step.is_even`."""
         sources = state.phase.sources
@@ -99,8 +101,14 @@ class Sequencer:
                 self.queues.cursors[queue_ids, field] = [values[column] for column in columns]
         self._start_phase(self.schedule.tail_counts)
         epoch, cursors = get_job_epoch(settings, state.phase), self.queues.create_snapshot()
-        self.start = StepBoundary(state.step, epoch, state.slot, cursors, 0)
-        self.builder = StepBuilder(settings, self.source_names, state, world_size, self.start)
+        item_number = recorder.stop_item if recorder else 0
+        self.start = StepBoundary(
+            state.step, epoch, state.slot, cursors, 0, item_number=item_number
+        )
+        self._recorder, finish_step = recorder, recorder.finish_step if recorder else None
+        self.builder = StepBuilder(
+            settings, self.source_names, state, world_size, self.start, finish_step
+        )
 
     @property
     def is_finished(self) -> bool:
@@ -334,6 +342,8 @@ class Sequencer:
         if len(indices := taken.filtered_item_indices):
             self.builder.add_filtered_rows(slots[indices], sources[indices])
         rounds = AssembledRounds(taken.items, np.array(ids), changes, occupied_slots)
+        if self._recorder:
+            self._recorder.add_items(occupied_slots, changes, rounds.ids, taken.bad_rows, indices)
         self.builder.add_rounds(rounds)
         self.builder.build_steps(self._get_min_remaining_item_count())
 
@@ -417,15 +427,17 @@ class Sequencer:
 
     def _discard_results(self, index: int, ends_pass: bool) -> None:
         """Empty a source's queues for a tail, or for a new pass, which lists their bad rows."""
-        queue_ids, cursors = self.queues.list_queues(index)[0], self.queues.cursors
-        bad_rows, filtered_count = self.buffer.truncate_queues(
-            queue_ids, cursors[queue_ids, CURSOR]
-        )
+        (queue_ids, columns), cursors = self.queues.list_queues(index), self.queues.cursors
+        held_rows = self.buffer.list_bad_rows(queue_ids) if ends_pass else []
+        filtered_count = self.buffer.truncate_queues(queue_ids, cursors[queue_ids, CURSOR])
         cursors[queue_ids, TOKEN_OFFSET:BAD_ROW_COUNT] = 0
         if ends_pass:
             cursors[queue_ids] = 0
             slot = self.assembled_round * self.split_count
-            self.builder.add_bad_rows((slot, bad_row) for bad_row in bad_rows)
+            self.builder.add_bad_rows((slot, bad_row) for _, bad_row in held_rows)
             self.builder.add_filtered_rows(
                 np.full(filtered_count, slot), np.full(filtered_count, index)
             )
+            if self._recorder:
+                rows = [(self.split_ids.item(columns[i]), bad_row) for i, bad_row in held_rows]
+                self._recorder.end_pass(index, filtered_count, rows)

@@ -1,7 +1,7 @@
 """Divides the assembled rounds into steps of `global_batch_size` items."""
 
 from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache
 from itertools import chain
@@ -31,6 +31,7 @@ class StepBoundary(NamedTuple):
     phase_index: int | None  # None: the phase that includes `slot - 1`.
     filtered_row_counts: dict[str, int] = {}  # noqa: RUF012  # By source name, in this run.
     sequence_checksum: int = 0  # The sum of `Step.compute_checksum` in this run.
+    item_number: int = 0  # Its position in the step log, if the pipeline reports to one.
 
 
 class StepSummary(Struct, frozen=True, array_like=True):
@@ -64,6 +65,7 @@ class Step:
         ids: A column per item.
         slots: The int64 slot of each item.
         is_even: Whether the ranks' item counts differ by at most one.
+        item_checksums: Their `compute_item_checksums`, if the pipeline reports to a step log.
         summary, microbatch_offsets, fragment_indices: Set by `replace_items`.
     """
 
@@ -79,6 +81,7 @@ class Step:
     bad_rows: list[BadRow] = field(default_factory=list)
     dropped_row_ids: list[int] = field(default_factory=list)
     slots: bytes = b""
+    item_checksums: bytes = b""
     is_even: bool = True
     summary: StepSummary | None = None
     microbatch_offsets: Sequence[int] = ()
@@ -212,7 +215,10 @@ class StepBuilder:
         state: JobState,
         world_size: int,
         start: StepBoundary,
+        finish_step: Callable[[Step, int], None] | None = None,
     ) -> None:
+        """`finish_step` is `ItemRecorder.finish_step`."""
+        self._finish_step = finish_step
         self.steps: deque[Step] = deque()
         self.boundary = start
         self.step_count = self.assembled_item_count = self.pending_item_count = 0
@@ -304,6 +310,8 @@ class StepBuilder:
         if self._settings.packing is not None:
             checksum = (self.boundary.sequence_checksum + step.compute_checksum()) % (1 << 63)
             step.boundary = step.boundary._replace(sequence_checksum=checksum)
+        if self._finish_step:
+            self._finish_step(step, self.pending_item_count)
         self.boundary = step.boundary
         self._next_step = get_next_step(self._omitted_steps, step.boundary.step)
         self.step_count += 1

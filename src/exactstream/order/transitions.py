@@ -29,6 +29,11 @@ class Transition(NamedTuple):
     split_tables: dict[int, list[Ranges]]
     token_ranges: dict[int, TokenRanges]  # Has an entry for each tail that was redistributed.
 
+    def apply_to(self, old: PhaseTables) -> PhaseTables:
+        tables = [self.split_tables.get(i, table) for i, table in enumerate(old.split_tables)]
+        token_ranges = {i: r for i, r in old.token_ranges.items() if i not in self.split_tables}
+        return PhaseTables(self.phase, tables, token_ranges | self.token_ranges)
+
     def describe_change(self, previous: Phase) -> PhaseChange:
         """Return the event for all splits."""
         sources = {i: s for i, s in enumerate(self.phase.sources) if s != previous.sources[i]}

@@ -3,6 +3,7 @@
 Distances are numbers of the job's items, counted from the start of the run.
 """
 
+import sys
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any, NamedTuple
 
@@ -10,6 +11,7 @@ import numpy as np
 
 from exactstream.order.buffers import NO_SKIPPED_ROWS, RowBatch, RowResults, SkippedRows
 from exactstream.order.events import PhaseChange, PlannerEvent, SequencerEvent
+from exactstream.order.item_changes import ItemRecorder
 from exactstream.order.queues import CURSOR
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.shuffle import IntArray
@@ -58,12 +60,14 @@ class Scheduler:
         send_event: Callable[[SequencerEvent], None],
     ) -> None:
         self._settings = settings
-        self._progress = ProgressFilter(send_event)
+        first_item = settings.first_item_number
+        recorder = None if first_item is None else ItemRecorder(first_item)
+        self._progress = ProgressFilter(send_event, recorder)
         self.flush_progress = self._progress.flush_progress
         split_ids = settings.list_split_ids(state.split_count)
         self._pipeline_count = count = settings.estimate_pipeline_count(state.split_count)
         self.sequencer = Sequencer(
-            settings.job, state, split_ids, self._progress.add_event, settings.world_size
+            settings.job, state, split_ids, self._progress.add_event, settings.world_size, recorder
         )
         names = self.sequencer.source_names
         sources = {i: settings.indexes[n] for i, n in enumerate(names) if n in settings.indexes}
@@ -108,6 +112,7 @@ class Scheduler:
         if isinstance(event, PhaseChange):
             self._plan.change_phase(replaced_ids)
             self._start_phase()
+            self._progress.send_report(sys.maxsize)  # The job may have ended.
 
     def demand_steps(self, step_count: int) -> None:
         """Build this many steps of the run if memory allows, however few have been consumed."""
@@ -129,6 +134,8 @@ class Scheduler:
         if sequencer.builder.step_count - step_count <= REQUIRED_STEP_COUNT:
             required_round = sequencer.ready_round
         self._progress.send_progress(required_round, sequencer.schedule.stop_round)
+        required_count = item_count + REQUIRED_STEP_COUNT * self._get_batch_size()
+        self._progress.send_report(sequencer.start.item_number + required_count)
 
     @property
     def can_advance(self) -> bool:
@@ -158,6 +165,8 @@ class Scheduler:
             )
             self._has_untaken_demands = bool((demands > self._plan.pending_counts).any())
         self._is_idle = task is None and not self.can_advance
+        if self._is_idle and not self._has_demands:
+            self._progress.send_report(sys.maxsize)
         return task
 
     def finish_task(self, task: RowTask, result: TaskResult) -> None:

@@ -23,6 +23,7 @@ class PipelineSettings:
     lists_as_numpy: bool = False
     replica_count: int = 1
     split_ids: tuple[int, ...] | None = None
+    first_item_number: int | None = None  # The position of its state, if it sends `SlotReport`s.
 
     @property
     def has_peers(self) -> bool:

@@ -82,7 +82,7 @@ class SkipReplay:
             self.kept_steps.append(entry)
 
     def create_report(self) -> ReplayReport:
-        step, _, slot, snapshot, phase_index, filtered_row_counts, checksum = self._boundary
+        step, _, slot, snapshot, phase_index, filtered_row_counts, checksum, _ = self._boundary
         cursors = CursorReport((step, 0), slot, phase_index, snapshot.list_cursors(), [])
         return ReplayReport(
             replace(cursors, filtered_row_counts=filtered_row_counts, sequence_checksum=checksum),

@@ -7,18 +7,12 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-from exactstream.order.events import Message, PhaseChange, SummaryRequest
+from exactstream.order.events import PhaseChange, SlotReport, SummaryRequest
 from exactstream.order.splits import Ranges
 from exactstream.order.state import Phase, TokenRanges
 from exactstream.order.transitions import Transition
 
-
-class SlotReport(Message, frozen=True):
-    """What one pipeline's splits contribute to the items from `start_item` to `stop_item`."""
-
-    start_item: int
-    stop_item: int
-    data: bytes = b""
+__all__ = ["LoggedPhase", "SlotReport", "select_phase_change"]
 
 
 class LoggedPhase(Struct, frozen=True):

@@ -1,0 +1,200 @@
+"""Stores the step log of one lineage as a chain of conditionally created segments."""
+
+import operator
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+from itertools import count, takewhile
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from exactstream.checkpoint.encoding import encode_object, read_object
+from exactstream.checkpoint.names import get_lineage_index_name, get_segment_name
+from exactstream.errors import CheckpointError, DamagedCheckpointError, StorageError
+from exactstream.order.state import BadRow, JobSettings, JobState
+from exactstream.step_log.log import StepLog
+from exactstream.step_log.segments import SNAPSHOT_INTERVAL, Segment
+from exactstream.storage import Store
+from exactstream.threads import map_requests
+
+_READ_COUNT = 2 * SNAPSHOT_INTERVAL  # The segments that one round of requests asks for.
+
+
+class SnapshotEntry(NamedTuple):
+    """An element of a lineage's index. The index only saves reads, so it may omit any."""
+
+    segment_number: int
+    item_number: int
+    step: int
+
+
+def read_snapshot_entries(store: Store, lineage_id: str) -> list[SnapshotEntry]:
+    try:
+        return read_object(store, get_lineage_index_name(lineage_id), list[SnapshotEntry])
+    except (FileNotFoundError, DamagedCheckpointError):
+        return []
+
+
+def find_snapshot_number(
+    store: Store, lineage_id: str, item_number: int | None, step: int | None = None
+) -> int:
+    """Return a segment with a snapshot that precedes `item_number`, or else `step`."""
+    if item_number == 0:
+        return 0
+    entries = read_snapshot_entries(store, lineage_id)
+    if item_number is None:  # A snapshot can lie inside its step.
+        return max((e.segment_number for e in entries if e.step < (step or 0)), default=0)
+    return max((e.segment_number for e in entries if e.item_number <= item_number), default=0)
+
+
+def find_segment(store: Store, lineage_id: str, number: int) -> Segment | None:
+    name = get_segment_name(lineage_id, number)
+    try:
+        segment = read_object(store, name, Segment)
+    except FileNotFoundError:
+        return None
+    if segment.number != number:
+        raise DamagedCheckpointError(f"{store.location}/{name} holds segment {segment.number}")
+    return segment
+
+
+def read_segment_window(store: Store, lineage_id: str, first_number: int) -> list[Segment]:
+    """Return up to `_READ_COUNT` consecutive segments."""
+    find, numbers = partial(find_segment, store, lineage_id), range(_READ_COUNT)
+    if store.has_high_latency:
+        found = iter(map_requests(lambda i: find(first_number + i), numbers, is_concurrent=True))
+    else:
+        found = (find(first_number + i) for i in numbers)
+    return list(filter(None, takewhile(bool, found)))
+
+
+def iterate_segments(store: Store, lineage_id: str, first_number: int) -> Iterator[Segment]:
+    for number in count(first_number, _READ_COUNT):
+        yield from (segments := read_segment_window(store, lineage_id, number))
+        if len(segments) < _READ_COUNT:
+            return
+
+
+@dataclass(frozen=True)
+class LineageStore:
+    """All methods block. `state` is that of a launch, at position `item_number`."""
+
+    store: Store
+    lineage_id: str
+    settings: JobSettings
+    state: JobState
+    item_number: int = 0
+
+    def append_segment(self, segment: Segment) -> Segment:
+        """Return the stored segment of that number: `segment`, or that of an earlier writer.
+
+        Raises:
+            CheckpointError: Retention has deleted the chain up to this number.
+        """
+        store, number = self.store, segment.number
+        name, data = get_segment_name(self.lineage_id, number), encode_object(segment)
+        requests: list[Callable[[], object]] = [
+            partial(store.create_object, name, data),
+            partial(self._check_predecessor, number),
+        ]
+        if not map_requests(operator.call, requests, is_concurrent=store.has_high_latency)[0]:
+            if (stored := find_segment(store, self.lineage_id, number)) is None:
+                raise self._create_missing_error(number)
+            segment = stored
+        if segment.snapshot and number:
+            with suppress(StorageError):
+                self._extend_index(
+                    SnapshotEntry(number, segment.start_item, segment.snapshot.state.step)
+                )
+        return segment
+
+    def read_segments(self, first_number: int) -> list[Segment]:
+        """Return some of the segments from `first_number` on, with one request if none exists."""
+        if (first := find_segment(self.store, self.lineage_id, first_number)) is None:
+            return []
+        if (second := find_segment(self.store, self.lineage_id, first_number + 1)) is None:
+            return [first]
+        return [first, second, *read_segment_window(self.store, self.lineage_id, first_number + 2)]
+
+    def read_log(self, *, item_number: int | None = None, step: int | None = None) -> StepLog:
+        """Return the log around a position, which by default is that of the launch.
+
+        The log ends before that position only if the chain does.
+
+        Raises:
+            CheckpointError: The position has expired, or precedes the origin.
+        """
+        if item_number is None and step is None:
+            item_number = self.item_number
+        first_number = find_snapshot_number(self.store, self.lineage_id, item_number, step)
+        log, later_count = None, 0
+        for segment in iterate_segments(self.store, self.lineage_id, first_number):
+            log = log or self._create_log(segment)
+            log.add_segment(segment)
+            position = log.find_step_item(step or 0) if item_number is None else item_number
+            log.release_items(log.head_item if position is None else position)
+            later_count += position is not None and position <= log.head_item
+            if (
+                later_count >= SNAPSHOT_INTERVAL
+                and not (segment.number + 1 - first_number) % _READ_COUNT
+            ):
+                break
+        if log is None and (first_number or self.item_number):
+            raise self._create_missing_error(first_number)
+        log = log or StepLog(self.lineage_id, self.settings, self.state)
+        position = log.find_step_item(step or 0) if item_number is None else item_number
+        if position is not None and position < log.start_item:
+            name = f"step {step}" if item_number is None else f"item {item_number}"
+            raise CheckpointError(
+                f"{name} precedes the step log of these settings, which starts at step "
+                f"{log.find_item_step(log.start_item)}"
+            )
+        return log
+
+    def read_bad_rows(self, start_item: int, stop_item: int) -> list[BadRow]:
+        """Return those that position `stop_item` has passed and `start_item` has not."""
+        number, rows = find_snapshot_number(self.store, self.lineage_id, start_item), []
+        for segment in iterate_segments(self.store, self.lineage_id, number):
+            rows += [p.row for p in segment.bad_rows if start_item <= p.item_number < stop_item]
+            if segment.stop_item >= stop_item:
+                return rows
+            number += 1
+        if start_item < stop_item:
+            raise self._create_missing_error(number)
+        return rows
+
+    def _create_log(self, first: Segment) -> StepLog:
+        if first.snapshot is None:
+            name = get_segment_name(self.lineage_id, first.number)
+            raise DamagedCheckpointError(f"{self.store.location}/{name} has no snapshot")
+        state = replace(
+            first.snapshot.state,
+            exclusions=self.state.exclusions,
+            pending_skip_rows=self.state.pending_skip_rows,
+            samples=self.state.samples,
+            earlier_samples=self.state.earlier_samples,
+            listed_error_types=self.state.listed_error_types,
+        )
+        return StepLog(self.lineage_id, self.settings, state, first)
+
+    def _check_predecessor(self, number: int) -> None:
+        """A writer that has paused could otherwise take the number of a deleted segment."""
+        try:
+            if number:
+                self.store.get_object_size(get_segment_name(self.lineage_id, number - 1))
+        except FileNotFoundError:
+            raise self._create_missing_error(number - 1) from None
+
+    def _extend_index(self, entry: SnapshotEntry) -> None:
+        if entry not in (entries := read_snapshot_entries(self.store, self.lineage_id)):
+            data = encode_object(sorted([*entries, entry]))
+            self.store.write_object(get_lineage_index_name(self.lineage_id), data)
+
+    def _create_missing_error(self, number: int) -> CheckpointError:
+        return CheckpointError(
+            f"the step log segment {self.store.location}/"
+            f"{get_segment_name(self.lineage_id, number)} has expired or is missing. The log "
+            "reaches back only to the oldest retained checkpoint"
+        )

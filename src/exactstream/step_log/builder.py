@@ -1,0 +1,76 @@
+"""Merges the owners' reports into the next segment."""
+
+from collections import deque
+
+import numpy as np
+
+from exactstream.order.events import SlotReport
+from exactstream.order.item_changes import FILTER_WIDTH, RECORD_WIDTH, ItemChanges
+from exactstream.order.shuffle import IntArray
+from exactstream.step_log.log import StepLog
+from exactstream.step_log.reports import LoggedPhase
+from exactstream.step_log.segments import SNAPSHOT_INTERVAL, Segment, encode_matrix
+
+
+class SegmentBuilder:
+    """Holds the reports that reach beyond the head of `log`."""
+
+    def __init__(self, log: StepLog) -> None:
+        self.log = log
+        self._reports: dict[int, deque[SlotReport]] = {}  # By owner. Empty ones are omitted.
+
+    def add_report(self, owner: int, split_ids: IntArray | None, report: SlotReport) -> None:
+        """Add an owner's next report. It needs no `split_ids`, since items determine splits."""
+        if report.records or report.filtered_counts or report.bad_rows:
+            reports = self._reports.setdefault(owner, deque())
+            while reports and reports[-1].start_item >= report.start_item:  # It is repeated.
+                reports.pop()
+            reports.append(report)
+
+    def remove_owner(self, owner: int) -> None:
+        self._reports.pop(owner, None)
+
+    def merge_reports(self, start_item: int, stop_item: int) -> ItemChanges:
+        """Return the changes of these items, and forget the reports that precede them."""
+        selected: list[SlotReport] = []
+        for reports in self._reports.values():
+            while reports and reports[0].stop_item <= start_item:
+                reports.popleft()
+            selected += (report for report in reports if report.start_item < stop_item)
+        changes = ItemChanges(
+            _join_matrices([report.records for report in selected], RECORD_WIDTH),
+            _join_matrices([report.filtered_counts for report in selected], FILTER_WIDTH),
+            [row for report in selected for row in report.bad_rows],
+        )
+        return changes.sort_items().select_items(start_item, stop_item)
+
+    def create_segment(
+        self, stop_item: int, confirmed_round: int, phases: list[LoggedPhase]
+    ) -> Segment | None:
+        """Return the log's next segment, or None if it would add nothing.
+
+        The owners must partition the splits, and have reported all items before `stop_item`.
+        `phases` follow the log's last, and `confirmed_round` refers to the newest phase.
+        """
+        log, span = self.log, self.log.last_span
+        for logged in phases:
+            span = span.create_successor(logged, log.settings)
+        number, start_item = log.next_segment_number, log.head_item
+        stop_item = max(start_item, min(stop_item, span.find_round_item(confirmed_round)))
+        if stop_item == start_item and not phases:
+            return None
+        records, filtered_counts, bad_rows = self.merge_reports(start_item, stop_item)
+        return Segment(
+            number,
+            start_item,
+            stop_item,
+            list(phases),
+            encode_matrix(records),
+            encode_matrix(filtered_counts),
+            list(bad_rows),
+            None if number % SNAPSHOT_INTERVAL else log.create_snapshot(),
+        )
+
+
+def _join_matrices(parts: list[bytes], width: int) -> IntArray:
+    return np.frombuffer(b"".join(parts), np.int64).reshape(-1, width)
