@@ -61,7 +61,7 @@ async def serve_backlog():
     with closing(leader), closing(follower):
         await leader.find_address("")
         for _ in range(1500):
-            elect_leader(leader._election_key).socket.close()
+            elect_leader(leader._service._key).socket.close()
         await asyncio.gather(leader.find_address(""), follower.find_address(""))
 
 asyncio.run(serve_backlog())

@@ -110,11 +110,15 @@ class Coordinator:
         )
         self.set_start_blocker = self._start.set_blocker
         submit_maintenance = submit_maintenance or submit_task
-        self._location_check = LocationCheck(run_log, submit_maintenance) if run_log else None
+        self._location_check = (
+            LocationCheck(lambda: run_log.store, submit_maintenance) if run_log else None
+        )
         self._writer: LogWriter | None = None
         self._markers: LocationMarkers | None = None
         if run_log and settings.saves_checkpoints:
-            self._markers = LocationMarkers(run_log, token, submit_maintenance, self.abort_run)
+            self._markers = LocationMarkers(
+                lambda: run_log.store, token, submit_maintenance, self.abort_run
+            )
             self._writer = LogWriter(run_log, submit_task, submit_maintenance, self.abort_run)
             self._liveness_check = LivenessCheck(self.membership, self._writer.check_fence)
         self._planner: AuditedPlanner | None = None

@@ -4,10 +4,10 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
 
-from exactstream.checkpoint.run_log import RunLog
 from exactstream.coordination.log_writer import SubmitTask
 from exactstream.coordination.membership import Membership
 from exactstream.coordination.messages import Liveness
+from exactstream.storage import Store
 
 # A waiting launch asks ten times a second. The workers and the store are asked only this often.
 _RESULT_LIFETIME_SECONDS = 2.0
@@ -19,8 +19,8 @@ class LocationCheck:
     Names cannot tell: one location can have two paths, and two volumes can have one path.
     """
 
-    def __init__(self, run_log: RunLog, submit_task: SubmitTask) -> None:
-        self._run_log = run_log
+    def __init__(self, get_store: Callable[[], Store], submit_task: SubmitTask) -> None:
+        self._get_store = get_store
         self._submit_task = submit_task
         self._is_absent: dict[str, bool] = {"": False}
 
@@ -29,7 +29,7 @@ class LocationCheck:
         if name not in self._is_absent:
             self._is_absent[name] = False
             self._submit_task(
-                lambda: self._run_log.store.get_object_size(name),
+                lambda: self._get_store().get_object_size(name),
                 partial(self._finish_request, name),
             )
         return self._is_absent[name]

@@ -6,10 +6,10 @@ from functools import partial
 
 import xxhash
 
-from exactstream.checkpoint.run_log import RunLog
 from exactstream.coordination.channel import Connection, Envelope, encode_frame
 from exactstream.coordination.log_writer import SubmitTask
 from exactstream.coordination.messages import LocationMarker
+from exactstream.storage import Store
 
 
 def format_marker_prefix(token: str) -> str:
@@ -26,12 +26,12 @@ class LocationMarkers:
 
     def __init__(
         self,
-        run_log: RunLog,
+        get_store: Callable[[], Store],
         token: str,
         submit_task: SubmitTask,
         abort_run: Callable[[BaseException], None],
     ) -> None:
-        self._run_log = run_log
+        self._get_store = get_store
         self._prefix = format_marker_prefix(token)
         self._submit_task = submit_task
         self._abort_run = abort_run
@@ -57,18 +57,19 @@ class LocationMarkers:
         """Ignore a failure, because a job needs no permission to delete."""
         names, self._stored_names = self._stored_names, []
         if names:
-            self._submit_task(lambda: self._run_log.store.delete_objects(names), lambda _: None)
+            self._submit_task(lambda: self._get_store().delete_objects(names), lambda _: None)
 
     def _start_write(self) -> None:
         self._write_count += 1
         self._stored_names.append(name := f"{self._prefix}{self._write_count}")
         self._submit_task(
-            lambda: self._run_log.store.write_object(name, b""),
+            lambda: self._get_store().write_object(name, b""),
             partial(self._finish_write, name, list(self._waiting_connections)),
         )
 
     def _finish_write(self, name: str, nonces: list[str], future: Future[None]) -> None:
         if error := future.exception():
+            self._waiting_connections.clear()
             self._abort_run(error)
             return
         for nonce in nonces:

@@ -109,6 +109,13 @@ class LocationMarker(Message, frozen=True):
     name: str
 
 
+class MarkerRequest(Message, frozen=True):
+    """Asks an elastic coordinator for a `LocationMarker`, as the only message of a connection."""
+
+    token: str
+    nonce: str
+
+
 class SettingsRequest(Message, frozen=True):
     """Asks for a `Join` with complete settings, because their digest differs from rank 0's."""
 
@@ -294,6 +301,7 @@ WorkerMessage = (
     Join
     | LivenessRequest
     | StatusRequest
+    | MarkerRequest
     | Heartbeat
     | Reconnection
     | SessionEnd

@@ -20,7 +20,7 @@ class MemberTransport(Protocol):
     """A worker's side. No method blocks. Results reach the `MemberListener` later."""
 
     def set_coordinators(self, addresses: set[CoordinatorAddress]) -> None:
-        """Keep a connection to exactly these, and reconnect after a loss."""
+        """Keep a connection to exactly these. Other links close without a `remove_link`."""
 
     def set_search(self, group_id: str | None) -> None:
         """Poll the store for the launch's coordinators and that of `group_id`, or stop."""
@@ -34,6 +34,9 @@ class MemberTransport(Protocol):
 
 
 class MemberListener(Protocol):
+    @property
+    def is_joining(self) -> bool: ...
+
     def add_link(self, address: CoordinatorAddress, link: Link, now: float) -> None: ...
 
     def remove_link(self, link: Link, reason: str, now: float) -> None: ...

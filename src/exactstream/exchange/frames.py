@@ -11,7 +11,7 @@ import xxhash
 
 MAX_BODY_BYTES = 512 << 20
 _HEADER = struct.Struct("<QQ")  # The body's size and checksum. The header's own checksum follows.
-_HEADER_BYTES = _HEADER.size + 4
+HEADER_BYTES = _HEADER.size + 4
 
 
 class CorruptFrameError(ConnectionError):
@@ -25,15 +25,20 @@ def encode_frame(body: bytes, request: bytes = b"") -> bytes:
 
 def decode_frame(frame: bytes, request: bytes = b"") -> bytes:
     """Return the body, or raise `CorruptFrameError`."""
-    _, checksum = _decode_header(frame[:_HEADER_BYTES], MAX_BODY_BYTES)
-    return _check_body(frame[_HEADER_BYTES:], request, checksum)
+    _, checksum = _decode_header(frame[:HEADER_BYTES], MAX_BODY_BYTES)
+    return _check_body(frame[HEADER_BYTES:], request, checksum)
+
+
+def get_frame_size(data: bytes | bytearray) -> int:
+    """Return the size of the frame whose header starts `data`, or raise `CorruptFrameError`."""
+    return HEADER_BYTES + _decode_header(bytes(data[:HEADER_BYTES]), MAX_BODY_BYTES)[0]
 
 
 async def read_frame(
     reader: asyncio.StreamReader, max_body_bytes: int, timeout_seconds: float | None, request: bytes
 ) -> bytes:
     """Return the next body, or raise `OSError`. The timeout restarts whenever data arrives."""
-    header = await _read_bytes(reader, _HEADER_BYTES, timeout_seconds)
+    header = await _read_bytes(reader, HEADER_BYTES, timeout_seconds)
     size, checksum = _decode_header(header, max_body_bytes)
     return _check_body(await _read_bytes(reader, size, timeout_seconds), request, checksum)
 

@@ -22,9 +22,9 @@ from exactstream.runtime.corpora import describe_corpora
 from exactstream.runtime.environment import detect_launch_id
 from exactstream.runtime.process_group import find_process_group_rendezvous
 from exactstream.runtime.resources import LoaderResources
-from exactstream.runtime.shared_roots import compute_storage_key
 from exactstream.runtime.volume_check import check_volume, record_volume
 from exactstream.storage import Store, open_store
+from exactstream.storage.locations import compute_storage_key
 
 # Tells apart the loaders without checkpoints that a worker opens for the same corpus.
 _reader_counts: Counter[tuple[str, int]] = Counter()

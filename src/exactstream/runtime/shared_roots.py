@@ -5,30 +5,26 @@ them itself.
 """
 
 import os
-import re
 import socket
 import sys
 import threading
 from collections import Counter
 from collections.abc import Sequence
 from contextlib import closing, suppress
-from pathlib import Path
 
 import msgspec
-import xxhash
 
 from exactstream.index.layout import ROOT_NAME
 from exactstream.ipc.broken_pipes import NO_SIGNAL_FLAG
 from exactstream.ipc.local_leader import accept_follower, elect_leader
 from exactstream.runtime.environment import detect_run_id
 from exactstream.storage import Location, StorageOptions, open_store
+from exactstream.storage.locations import compute_storage_key
 from exactstream.threads import map_requests
 
 _MIN_WORKER_COUNT = 9  # A smaller job's reads do not load a store.
 _IDLE_TIMEOUT_SECONDS = 2.0
 _WORKER_BYTES = 4
-# The variables that can change the server, account or directory to which a location refers.
-_LOCATION_VARIABLE = re.compile(r"(AWS|GOOGLE|AZURE|EXACTSTREAM_STORAGE)_.*|.*_PROXY|HOME", re.I)
 
 # A worker's n-th loader shares only with the n-th of the others: an index may be rebuilt between.
 _call_counts: Counter[tuple[str, int]] = Counter()
@@ -58,14 +54,6 @@ def read_shared_roots(
                 return _read_and_serve(election.socket, objects, options, worker)
             return _request_roots(election.socket, worker)
     return [None] * len(locations)
-
-
-def compute_storage_key(options: StorageOptions | None) -> str:
-    """In one mount namespace, equal locations have the same objects if their keys are equal."""
-    variables = sorted(item for item in os.environ.items() if _LOCATION_VARIABLE.fullmatch(item[0]))
-    directory = Path().stat()  # It may have been deleted, and then has no path.
-    settings = (directory.st_dev, directory.st_ino, variables, vars(options or StorageOptions()))
-    return xxhash.xxh3_128_hexdigest(os.fsencode(repr(settings)))
 
 
 def _request_roots(leader: socket.socket, worker: int) -> list[bytes]:

@@ -2,10 +2,16 @@
 
 import os
 import re
+from pathlib import Path
+
+import xxhash
 
 from exactstream.errors import ConfigurationError
 from exactstream.storage.base import Location, StorageOptions, Store
 from exactstream.storage.posix import PosixStore
+
+# The variables that can change the server, account or directory to which a location refers.
+_LOCATION_VARIABLE = re.compile(r"(AWS|GOOGLE|AZURE|EXACTSTREAM_STORAGE)_.*|.*_PROXY|HOME", re.I)
 
 
 def open_store(location: Location, options: StorageOptions | None = None) -> Store:
@@ -24,6 +30,14 @@ def open_store(location: Location, options: StorageOptions | None = None) -> Sto
     from exactstream.storage.remote import RemoteStore
 
     return RemoteStore(text, options)
+
+
+def compute_storage_key(options: StorageOptions | None) -> str:
+    """In one mount namespace, equal locations have the same objects if their keys are equal."""
+    variables = sorted(item for item in os.environ.items() if _LOCATION_VARIABLE.fullmatch(item[0]))
+    directory = Path().stat()  # It may have been deleted, and then has no path.
+    settings = (directory.st_dev, directory.st_ino, variables, vars(options or StorageOptions()))
+    return xxhash.xxh3_128_hexdigest(os.fsencode(repr(settings)))
 
 
 def import_store_client() -> None:

@@ -57,7 +57,12 @@ def open_listening_socket(worker_count: int) -> socket.socket:
         ConfigurationError: No port is free, or the limit of open files is below `worker_count`.
     """
     reserve_worker_descriptors(worker_count)
-    return _listen(_get_bind_host(), "EXACTSTREAM_PORT", _PORT_COUNT, get_backlog(worker_count))
+    return open_coordinator_socket(get_backlog(worker_count))
+
+
+def open_coordinator_socket(backlog: int) -> socket.socket:
+    """Like `open_listening_socket`, for another process. The limit of open files stays."""
+    return _listen(_get_bind_host(), "EXACTSTREAM_PORT", _PORT_COUNT, backlog)
 
 
 def open_exchange_socket(local_host: str | None) -> tuple[socket.socket, tuple[str, int]]:

@@ -1,17 +1,14 @@
 """Rank 0's side of the rendezvous: publishes the address, and waits for a live run to end."""
 
-import logging
 import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future
-from contextlib import suppress
 from functools import partial
 
 from msgspec.structs import replace
 
 from exactstream.coordination.channel import get_heartbeat_seconds
-from exactstream.coordination.location_markers import format_marker_prefix
 from exactstream.coordination.messages import Liveness
 from exactstream.coordination.transport.address import Address, create_address
 from exactstream.coordination.transport.live_runs import LiveRunMonitor, probe_coordinator
@@ -28,8 +25,6 @@ from exactstream.threads import DaemonThreadPool, map_requests
 _PROBE_INTERVAL_SECONDS = 0.1
 # The address of a killed run that committed elsewhere, or nowhere, is deleted at this age.
 _EXPIRY_MILLISECONDS = 24 * 3600 * 1000
-
-logger = logging.getLogger(__name__)
 
 
 class Announcer:
@@ -103,9 +98,9 @@ class Announcer:
             for store, entries in self._earlier_entries.items():
                 obsolete = (entry for entry in entries if self._is_obsolete(store, entry))
                 entries = [e for e in obsolete if e.address not in starting_addresses]
-                _delete_entries(store, entries)
+                store.delete_entries(entries)
                 if entries and store == self._rendezvous.in_checkpoints:
-                    _delete_markers(store, entries)
+                    store.delete_markers(entries)
 
     def _list_earlier_entries(self, store: StoreRendezvous) -> None:
         entries = store.list_entries()
@@ -179,19 +174,4 @@ class Announcer:
 
     def _delete_own_entries(self) -> None:
         for store in self._earlier_entries:
-            _delete_entries(store, [AddressEntry(store.key, a) for a in self._addresses])
-
-
-def _delete_markers(store: StoreRendezvous, entries: list[AddressEntry]) -> None:
-    """Delete the markers of launches that were killed before their start."""
-    prefixes = tuple(format_marker_prefix(entry.address.token) for entry in entries)
-    with suppress(OSError):
-        store.store.delete_objects([n for n in store.list_names() if n.startswith(prefixes)])
-
-
-def _delete_entries(store: StoreRendezvous, entries: list[AddressEntry]) -> None:
-    """A job needs no permission to delete: a leftover address only costs later launches a probe."""
-    try:
-        store.delete_entries(entries)
-    except OSError as error:
-        logger.debug("Addresses in %s were not deleted: %s", store.store.location, type(error))
+            store.delete_entries([AddressEntry(store.key, a) for a in self._addresses])

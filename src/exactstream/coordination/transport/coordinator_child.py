@@ -3,26 +3,22 @@
 import asyncio
 import gc
 import inspect
-import io
 import os
-import pickle
 import socket
 from collections.abc import Callable
 from concurrent.futures import Future
-from functools import cached_property, partial
 from typing import Any, cast
 
 from exactstream.checkpoint.run_log import ResumePoint, RunLog
 from exactstream.coordination.transport.event_loop import SupervisedLoop
+from exactstream.coordination.transport.log_transfer import LogReceiver
 from exactstream.coordination.transport.server import CoordinatorServer
 from exactstream.ipc.rpc import Link, forward_log_records
 from exactstream.options import TimeoutOptions
-from exactstream.storage import StorageOptions, Store, open_store
-
-STORE_REFERENCE = "store"
+from exactstream.storage import StorageOptions
 
 
-class _TransferredRunLog:
+class _TransferredRunLog(LogReceiver):
     """Stands in for rank 0's `RunLog`, which moves to this process once the run has started.
 
     Rank 0 reads the checkpoint while this process starts, and its connection to the store is open
@@ -30,35 +26,21 @@ class _TransferredRunLog:
     """
 
     def __init__(self, link: Link, location: str, options: StorageOptions | None) -> None:
-        self._link = link
-        self._open_store = partial(open_store, location, options)
+        super().__init__(link, location, options)
         self._run_log: RunLog | None = None
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._run_log, name)
 
-    @cached_property
-    def store(self) -> Store:
-        return self._open_store()
-
     def read_resume_point(self) -> ResumePoint:
         return cast(ResumePoint, self._link.start_call("read_resume_point").result())
 
     def start_run(self, point: ResumePoint) -> ResumePoint:
-        future, store = self._link.start_call("start_run"), self.store
-
-        call_parent = self._call_parent
-
-        class Unpickler(pickle.Unpickler):
-            def persistent_load(self, reference: object) -> object:
-                return store if reference == STORE_REFERENCE else partial(call_parent, reference)
-
+        future = self._link.start_call("start_run")
+        self.store  # noqa: B018  # The client's import overlaps with the start record.
         pickled_log, newer_point = future.result()
-        self._run_log = Unpickler(io.BytesIO(pickled_log)).load()
+        self._run_log = self.unpickle_value(pickled_log)
         return newer_point or point
-
-    def _call_parent(self, function_index: object, *arguments: object) -> Any:
-        return self._link.start_call("call_function", function_index, *arguments).result()
 
 
 class _CoordinatorService:

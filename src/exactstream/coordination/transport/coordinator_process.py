@@ -1,53 +1,33 @@
 """Rank 0's side of a coordinator that runs in a process of its own, away from the trainer's GIL."""
 
 import asyncio
-import io
-import pickle
 import socket
 from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
-from types import FunctionType, MethodType
 from typing import Any
 
 from exactstream.checkpoint.run_log import ResumePoint, RunLog
 from exactstream.coordination.messages import ErrorDescription
-from exactstream.coordination.transport.coordinator_child import STORE_REFERENCE
 from exactstream.coordination.transport.event_loop import SupervisedLoop
+from exactstream.coordination.transport.log_transfer import LogSender
 from exactstream.coordination.transport.server import CoordinatorServer
 from exactstream.errors import CoordinationError
 from exactstream.ipc.child_process import ChildProcess
 from exactstream.ipc.rpc import LinkClosedError
 from exactstream.options import TimeoutOptions
 from exactstream.storage import StorageOptions
-from exactstream.threads import DaemonThreadPool
 
 _PING_SECONDS = 15.0
 _HANG_SECONDS = 30.0
 
 
-class _RunLogPickler(pickle.Pickler):
-    """Replaces a log's `store` and its functions, which it adds to `functions`, with references."""
-
-    store: object
-    functions: list[Callable[..., object]]
-
-    def persistent_id(self, part: object) -> object:
-        if isinstance(part, partial | MethodType) or (
-            isinstance(part, FunctionType) and part.__module__.startswith("exactstream.")
-        ):
-            self.functions.append(part)
-            return len(self.functions) - 1
-        return STORE_REFERENCE if part is self.store else None
-
-
-class _RankZeroService:
+class _RankZeroService(LogSender):
     """Has a public method for each message of the child. Storage requests run in `thread_pool`."""
 
     def __init__(self, run_log: RunLog | None, fail_run: Callable[[str], None]) -> None:
+        super().__init__(run_log.store if run_log else None)
         self.fail_run = fail_run
-        self.thread_pool = DaemonThreadPool(None, "coordinator")
-        self._functions: list[Callable[..., object]] = []
         if run_log:
             self._run_log = run_log
             self._resume_point = self.thread_pool.submit_task(run_log.read_resume_point)
@@ -59,15 +39,11 @@ class _RankZeroService:
         """Return the pickled log, and the resume point if it has changed."""
         return self.thread_pool.submit_task(self._append_start_record)
 
-    def call_function(self, function_index: int, *arguments: object) -> Future[object]:
-        return self.thread_pool.submit_task(partial(self._functions[function_index], *arguments))
-
     def _append_start_record(self) -> tuple[bytes, ResumePoint | None]:
         point = self._run_log.start_run(self._resume_point.result())
-        pickler = _RunLogPickler(stream := io.BytesIO())
-        pickler.store, pickler.functions = self._run_log.store, self._functions
-        pickler.dump(self._run_log)
-        return stream.getvalue(), None if point is self._resume_point.result() else point
+        return self.pickle_value(
+            self._run_log
+        ), None if point is self._resume_point.result() else point
 
 
 class CoordinatorProcess:

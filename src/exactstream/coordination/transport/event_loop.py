@@ -9,6 +9,23 @@ from typing import Any
 from exactstream.coordination.channel import get_heartbeat_seconds
 from exactstream.coordination.transport.clock import RunningClock
 from exactstream.options import TimeoutOptions
+from exactstream.threads import DaemonThreadPool
+
+
+def submit_blocking_task(
+    thread: DaemonThreadPool, function: Callable[[], Any], callback: Callable[[Future[Any]], None]
+) -> asyncio.Future[Any]:
+    """Run `function` in `thread`, and then `callback` in the running event loop."""
+    future = thread.submit_task(function)
+
+    def finish_task(task: asyncio.Future[Any]) -> None:
+        if not task.cancelled():
+            task.exception()  # Marks it as retrieved; `callback` handles it.
+            callback(future)
+
+    task = asyncio.wrap_future(future)
+    task.add_done_callback(finish_task)
+    return task
 
 
 class SupervisedLoop:
@@ -17,6 +34,7 @@ class SupervisedLoop:
     Args:
         check_timers: Called with the time of `clock`, at least once per heartbeat interval.
         handle_failure: Receives the exception of any task or callback. The loop keeps running.
+        max_timer_seconds: The longest interval between two calls of `check_timers`.
     """
 
     def __init__(
@@ -24,9 +42,13 @@ class SupervisedLoop:
         timeouts: TimeoutOptions,
         check_timers: Callable[[float], None],
         handle_failure: Callable[[BaseException], object],
+        max_timer_seconds: float = 1.0,
     ) -> None:
-        self._timer_seconds = min(1.0, get_heartbeat_seconds(timeouts))
-        self.clock = RunningClock(2 * self._timer_seconds)
+        self._timer_seconds = min(max_timer_seconds, get_heartbeat_seconds(timeouts))
+        # A busy iteration is no pause, however short the interval is.
+        self.clock = RunningClock(
+            2 * min(max(0.25, max_timer_seconds), get_heartbeat_seconds(timeouts))
+        )
         self._check_timers = check_timers
         self._handle_failure = handle_failure
         self._tasks: set[asyncio.Task[None]] = set()

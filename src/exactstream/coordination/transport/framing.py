@@ -110,22 +110,26 @@ class SocketConnection(asyncio.BufferedProtocol):
 
     def data_received(self, data: bytes | bytearray) -> None:
         self._buffer += data
-        while not self.is_closed and len(self._buffer) >= HEADER_BYTES:
-            size = int.from_bytes(self._buffer[:HEADER_BYTES])
-            if size > self._max_frame_bytes:
-                reason = f"a message of {size} bytes exceeds the limit of {self._max_frame_bytes}"
-                self.is_closed = True
-                self._transport.pause_reading()
-                self._handle_close(self, reason)
-            elif len(self._buffer) >= HEADER_BYTES + size:
-                frame = bytes(self._buffer[HEADER_BYTES : HEADER_BYTES + size])
-                del self._buffer[: HEADER_BYTES + size]
-                self._max_frame_bytes = max(self._max_frame_bytes, MAX_FRAME_BYTES)
-                self._handle_frame(self, frame)
-            else:
-                if self._handle_partial_frame:
-                    self._handle_partial_frame(self)
-                return
+        while not self.is_closed and (frame := self._take_frame()) is not None:
+            self._handle_frame(self, frame)
+        if self._handle_partial_frame and not self.is_closed and len(self._buffer) >= HEADER_BYTES:
+            self._handle_partial_frame(self)
+
+    def _take_frame(self) -> bytes | None:
+        if len(self._buffer) < HEADER_BYTES:
+            return None
+        size = int.from_bytes(self._buffer[:HEADER_BYTES])
+        if size > self._max_frame_bytes:
+            reason = f"a message of {size} bytes exceeds the limit of {self._max_frame_bytes}"
+            self.is_closed = True
+            self._transport.pause_reading()
+            self._handle_close(self, reason)
+        elif len(self._buffer) >= HEADER_BYTES + size:
+            frame = bytes(self._buffer[HEADER_BYTES : HEADER_BYTES + size])
+            del self._buffer[: HEADER_BYTES + size]
+            self._max_frame_bytes = max(self._max_frame_bytes, MAX_FRAME_BYTES)
+            return frame
+        return None
 
     def send_frame(self, frame: bytes) -> None:
         if not self._transport.is_closing():

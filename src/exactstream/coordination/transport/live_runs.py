@@ -5,6 +5,7 @@ The answers only delay a start or refuse it. The start record fences a run whate
 
 import logging
 import os
+import secrets
 import socket
 import time
 from collections.abc import Iterator
@@ -22,6 +23,8 @@ from exactstream.coordination.messages import (
     Liveness,
     LivenessReply,
     LivenessRequest,
+    LocationMarker,
+    MarkerRequest,
     Rejection,
     StatusReply,
     StatusRequest,
@@ -49,6 +52,8 @@ _MAX_REPLY_BYTES = 4 << 20  # A status can name the host of every rank.
 _FIRST_CONFIRMATION_SECONDS = 3.0
 _LATER_CONFIRMATION_SECONDS = 15.0
 
+_Request = LivenessRequest | StatusRequest | MarkerRequest
+
 logger = logging.getLogger(__name__)
 
 
@@ -56,6 +61,18 @@ def probe_coordinator(address: Address) -> Liveness | None:
     """Return the coordinator's answer, `ENDED` if it has exited, or None if nothing answers."""
     _, reply = _request_liveness(address, "")
     return reply.state if reply else None
+
+
+def is_answering(address: Address) -> bool:
+    """Return whether the coordinator runs and is reachable, whatever its `Liveness` is."""
+    replies = _iterate_replies(address, LivenessRequest(address.token))
+    return any(isinstance(reply, LivenessReply) for _, reply in replies)
+
+
+def request_marker(address: Address) -> str | None:
+    """Return the name of a new object in an elastic coordinator's location, if it answers."""
+    replies = _iterate_replies(address, MarkerRequest(address.token, secrets.token_hex(8)))
+    return next((reply.name for _, reply in replies if isinstance(reply, LocationMarker)), None)
 
 
 def request_run_status(store: Store) -> RunStatus | None:
@@ -99,9 +116,7 @@ def _request_liveness(address: Address, address_name: str) -> tuple[Address, Liv
     return address, LivenessReply(Liveness.ENDED) if rejection_count == len(address.hosts) else None
 
 
-def _iterate_replies(
-    address: Address, request: LivenessRequest | StatusRequest
-) -> Iterator[tuple[str, Message | None]]:
+def _iterate_replies(address: Address, request: _Request) -> Iterator[tuple[str, Message | None]]:
     """Ask all hosts at once. From this machine, some may be unreachable or be another machine."""
     with closing(DaemonThreadPool(None, "probe")) as pool, suppress(TimeoutError):
         hosts = {
@@ -112,7 +127,7 @@ def _iterate_replies(
             yield hosts[future], future.result()
 
 
-def _send_request(host: str, port: int, request: LivenessRequest | StatusRequest) -> Message | None:
+def _send_request(host: str, port: int, request: _Request) -> Message | None:
     for connect_seconds in _CONNECT_SECONDS:
         try:
             connection = socket.create_connection((host, port), connect_seconds)

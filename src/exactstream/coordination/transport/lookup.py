@@ -4,18 +4,16 @@ import asyncio
 import os
 import random
 import socket
-import sys
 import time
 from collections.abc import Callable
-from contextlib import closing, suppress
+from contextlib import suppress
 from functools import partial
 
 import msgspec
 
 from exactstream.coordination.transport.address import Address
+from exactstream.coordination.transport.local_service import LocalService, send_local_request
 from exactstream.coordination.transport.rendezvous import StoreRendezvous
-from exactstream.ipc.descriptors import reserve_descriptors
-from exactstream.ipc.local_leader import check_peer_user, elect_leader
 from exactstream.threads import DaemonThreadPool
 
 _MAX_INTERVAL_SECONDS = 0.4
@@ -25,9 +23,6 @@ _NEW_ADDRESS_SECONDS = 3.0
 _REPLY_SECONDS = 10.0
 _FOLLOWER_LISTINGS_PER_SECOND = 50  # Of a whole job, while the leaders find no new address.
 _MIN_FOLLOWER_POLL_SECONDS = 10.0
-# The other connections wait in the backlog. Those that followers abandon can outnumber the workers.
-_MAX_FOLLOWER_CONNECTION_COUNT = 128
-_MAX_REQUEST_BYTES = 1024
 # How long a leader withholds a new address from its followers, while it looks for the marker.
 _MARKER_SECONDS = 3.0
 # It waits this much longer for a coordinator that has accepted its connection: rank 0 publishes
@@ -124,23 +119,17 @@ class SharedAddressLookup(AddressLookup):
         self._rendezvous = rendezvous
         self._worker_count = worker_count
         self._poll_time = time.monotonic()
-        self._election_key = os.fsencode(identity)
-        self._listener: socket.socket | None = None
-        self._answer_tasks: set[asyncio.Task[None]] = set()
+        self._service = LocalService(os.fsencode(identity), self._answer_worker)
 
     async def find_address(self, known_token: str) -> Address | None:
         seconds = _MIN_FOLLOWER_POLL_SECONDS + self._worker_count / _FOLLOWER_LISTINGS_PER_SECOND
         is_poll_due = time.monotonic() - self._poll_time > seconds
-        if sys.platform == "linux" and not (self._listener or is_poll_due):
-            with suppress(OSError, ValueError, EOFError):
-                if not (election := elect_leader(self._election_key)).is_leader:
-                    address = await self._ask_leader(election.socket, known_token)
+        if not is_poll_due:
+            with suppress(OSError, ValueError):
+                if leader := self._service.connect_to_leader():
+                    address = await self._ask_leader(leader, known_token)
                     self.is_follower = True
                     return address
-                reserve_descriptors(_MAX_FOLLOWER_CONNECTION_COUNT)
-                self._listener = election.socket
-                self._listener.setblocking(False)
-                self._update_listener()
         self._poll_time, self.is_follower = time.monotonic(), False
         return await super().find_address(known_token)
 
@@ -152,36 +141,12 @@ class SharedAddressLookup(AddressLookup):
     def close(self) -> None:
         super().close()
         self._marker_event.set()
-        if listener := self._listener:
-            self._listener = None
-            asyncio.get_running_loop().remove_reader(listener)
-            listener.close()
-
-    def _update_listener(self) -> None:
-        if self._listener and len(self._answer_tasks) < _MAX_FOLLOWER_CONNECTION_COUNT:
-            asyncio.get_running_loop().add_reader(self._listener, self._accept_followers)
-        elif self._listener:
-            asyncio.get_running_loop().remove_reader(self._listener)
-
-    def _accept_followers(self) -> None:
-        with suppress(OSError):  # The backlog is empty. After any other error, followers time out.
-            while self._listener and len(self._answer_tasks) < _MAX_FOLLOWER_CONNECTION_COUNT:
-                follower, _ = self._listener.accept()
-                self._answer_tasks.add(task := asyncio.create_task(self._answer_worker(follower)))
-                task.add_done_callback(partial(self._finish_answer, follower))
-        self._update_listener()
-
-    def _finish_answer(self, follower: socket.socket, task: asyncio.Task[None]) -> None:
-        follower.close()
-        self._answer_tasks.remove(task)
-        self._update_listener()
+        self._service.close()
 
     async def _ask_leader(self, leader: socket.socket, known_token: str) -> Address | None:
-        reader, writer = await asyncio.open_unix_connection(sock=leader)
-        with closing(writer):
-            writer.write(msgspec.json.encode((known_token, self._storage_key)))
-            async with asyncio.timeout(_REPLY_SECONDS):
-                reply = msgspec.json.decode(await reader.readline(), type=_LeaderReply)
+        request = msgspec.json.encode((known_token, self._storage_key))
+        answer = await send_local_request(leader, request, _REPLY_SECONDS)
+        reply = msgspec.json.decode(answer, type=_LeaderReply)
         if reply.has_same_store:
             self._poll_time = time.monotonic()
         if (address := reply.address) and address.token != known_token:
@@ -196,21 +161,14 @@ class SharedAddressLookup(AddressLookup):
             self.add_verified_token(address.token)
         return address
 
-    async def _answer_worker(self, follower: socket.socket) -> None:
-        loop = asyncio.get_running_loop()
-        # After any failure the other worker polls itself, and so raises a storage error itself.
-        with suppress(Exception):
-            check_peer_user(follower)
-            follower.setblocking(False)
-            request = await loop.sock_recv(follower, _MAX_REQUEST_BYTES)
-            known_token, storage_key = msgspec.json.decode(request, type=tuple[str, str])
-            has_same_store = bool(storage_key) and storage_key == self._storage_key
-            await super().find_address(known_token)
-            is_withheld = has_same_store and self._needs_marker and await self._wait_for_marker()
-            address = None if is_withheld else self._address
-            is_verified = address is not None and address.token in self.verified_tokens
-            reply = _LeaderReply(address, has_same_store, is_verified)
-            await loop.sock_sendall(follower, msgspec.json.encode(reply) + b"\n")
+    async def _answer_worker(self, request: bytes) -> bytes:
+        known_token, storage_key = msgspec.json.decode(request, type=tuple[str, str])
+        has_same_store = bool(storage_key) and storage_key == self._storage_key
+        await super().find_address(known_token)
+        is_withheld = has_same_store and self._needs_marker and await self._wait_for_marker()
+        address = None if is_withheld else self._address
+        is_verified = address is not None and address.token in self.verified_tokens
+        return msgspec.json.encode(_LeaderReply(address, has_same_store, is_verified))
 
     async def _wait_for_marker(self) -> bool:
         """Return whether the follower must ask again, because its request would time out.
@@ -218,7 +176,11 @@ class SharedAddressLookup(AddressLookup):
         A dead coordinator's address has no marker, and a newer one can replace it meanwhile.
         """
         reply_time = time.monotonic() + _MARKER_SECONDS
-        while self._listener and self._address and self._address.token not in self.verified_tokens:
+        while (
+            self._service.is_leader
+            and self._address
+            and self._address.token not in self.verified_tokens
+        ):
             now, token = time.monotonic(), self._address.token
             deadline = self._marker_deadlines.setdefault(token, now + _MARKER_SECONDS)
             deadline += _PENDING_MARKER_SECONDS * (token == self.pending_token)

@@ -1,11 +1,13 @@
 """Where a coordinator publishes its address, and where workers and later launches find it."""
 
+import logging
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
 
+from exactstream.coordination.location_markers import format_marker_prefix
 from exactstream.coordination.transport.address import Address
 from exactstream.storage import Store
 
@@ -15,6 +17,8 @@ WRITER_KEY_PREFIX = "run-"
 SUBKEY_SEPARATOR = "."
 _DIRECTORY = "coordinators"
 _SEPARATOR = "="
+
+logger = logging.getLogger(__name__)
 
 
 def match_keys(key: str, other_key: str) -> bool:
@@ -70,8 +74,11 @@ class StoreRendezvous(NamedTuple):
 
     def find_address(self) -> Address | None:
         """Return the address with the highest number under `key`. A fault may hide it, so poll."""
-        names = (info.name for info in self.store.poll_objects(_DIRECTORY))
-        return self.select_address(_parse_names(names))
+        return self.select_address(self.poll_entries())
+
+    def poll_entries(self) -> list[AddressEntry]:
+        """Like `list_entries` with fewer requests, but a fault may omit some."""
+        return _parse_names(info.name for info in self.store.poll_objects(_DIRECTORY))
 
     def select_address(self, entries: list[AddressEntry]) -> Address | None:
         addresses = (entry.address for entry in entries if match_keys(entry.key, self.key))
@@ -93,7 +100,17 @@ class StoreRendezvous(NamedTuple):
         return [info.name for info in self.store.list_objects(_DIRECTORY)]
 
     def delete_entries(self, entries: list[AddressEntry]) -> None:
-        self.store.delete_objects([entry.format_name() for entry in entries])
+        """A job needs no permission to delete: a leftover address only costs others a probe."""
+        try:
+            self.store.delete_objects([entry.format_name() for entry in entries])
+        except OSError as error:
+            logger.debug("Addresses in %s were not deleted: %s", self.store.location, type(error))
+
+    def delete_markers(self, entries: list[AddressEntry]) -> None:
+        """Delete the markers of coordinators that were killed."""
+        prefixes = tuple(format_marker_prefix(entry.address.token) for entry in entries)
+        with suppress(OSError):
+            self.store.delete_objects([n for n in self.list_names() if n.startswith(prefixes)])
 
 
 class ValueRendezvous(NamedTuple):

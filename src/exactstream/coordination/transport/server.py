@@ -16,6 +16,7 @@ from exactstream.coordination.membership import Member
 from exactstream.coordination.messages import RunSettings
 from exactstream.coordination.transport.address import get_backlog, reserve_worker_descriptors
 from exactstream.coordination.transport.clock import RunningClock
+from exactstream.coordination.transport.event_loop import submit_blocking_task
 from exactstream.coordination.transport.framing import (
     MAX_JOIN_BYTES,
     LocalConnection,
@@ -251,12 +252,4 @@ class CoordinatorServer:
         function: Callable[[], Any],
         callback: Callable[[Future[Any]], None],
     ) -> None:
-        future = thread.submit_task(function)
-
-        def finish_task(task: asyncio.Future[Any]) -> None:
-            if not task.cancelled():
-                task.exception()  # Marks it as retrieved; `callback` handles it.
-                callback(future)
-
-        self._last_tasks[thread] = asyncio.wrap_future(future)
-        self._last_tasks[thread].add_done_callback(finish_task)
+        self._last_tasks[thread] = submit_blocking_task(thread, function, callback)

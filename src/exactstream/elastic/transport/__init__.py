@@ -1,0 +1,1 @@
+"""The sockets, processes and store requests behind `elastic.links`."""
