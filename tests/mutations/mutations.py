@@ -70,10 +70,11 @@ MUTATIONS = [
     ),
     Mutation(
         "drop_fencing",
-        "checkpoint/run_log.py",
-        "        if not append_record(self.store, record):\n"
-        "            raise self._create_superseded_error(read_record(self.store, record.number))\n",
-        "        while not append_record(self.store, record):\n"
+        "checkpoint/record_writer.py",
+        "        if not append_record(self._store, record):\n"
+        "            raise create_superseded_error(self._store, read_record(self._store, "
+        "record.number))\n",
+        "        while not append_record(self._store, record):\n"
         "            from msgspec.structs import replace\n"
         "            record = replace(record, number=record.number + 1)\n",
         _SIMULATION_TEST,
@@ -139,8 +140,8 @@ MUTATIONS = [
     Mutation(
         "forget_bad_rows_of_failed_commit",
         "checkpoint/run_log.py",
-        "self._uncommitted_chunks += chunks",
-        "self._uncommitted_chunks = chunks",
+        "writer.uncommitted_chunks += chunks",
+        "writer.uncommitted_chunks = chunks",
         _SIMULATION_TEST,
         "the listed bad rows",
     ),

@@ -1,9 +1,10 @@
 """The append-only commit log: one conditionally created object per record, numbered from 1."""
 
-from collections.abc import Iterator, Sequence
+import operator
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from itertools import pairwise
-from typing import cast
+from typing import Any, cast
 
 from exactstream.checkpoint import names
 from exactstream.checkpoint.encoding import encode_object, read_object
@@ -22,6 +23,11 @@ from exactstream.threads import map_requests
 # A killed run leaves the hint up to two records behind: a commit and an expiry. The last read
 # keeps a single deleted record from looking like the end of the log.
 _PROBED_RECORD_COUNT = 4
+
+
+def run_requests(store: Store, *requests: Callable[[], Any]) -> list[Any]:
+    """Run `requests` in order on a file system, and concurrently on an object store."""
+    return map_requests(operator.call, requests, is_concurrent=store.has_high_latency)
 
 
 def append_record(store: Store, record: LogRecord) -> bool:

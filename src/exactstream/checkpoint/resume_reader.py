@@ -1,0 +1,145 @@
+"""Reads the checkpoint that a run resumes, and checks the run's settings against the location."""
+
+from collections.abc import Container, Mapping
+from functools import partial
+
+from msgspec.structs import replace
+
+from exactstream.checkpoint.bad_row_check import (
+    SegmentSummary,
+    check_last_segment,
+    check_segment_names,
+)
+from exactstream.checkpoint.corpora import CorpusFiles, JobExclusions, check_corpora, pin_sources
+from exactstream.checkpoint.exclusions import extend_exclusions, read_exclusions
+from exactstream.checkpoint.log import read_record, run_requests
+from exactstream.checkpoint.manifest import (
+    Manifest,
+    SettingsChange,
+    create_settings_change,
+    read_manifest,
+)
+from exactstream.checkpoint.records import CheckpointEntry, LogRecord, Skip, StartRecord
+from exactstream.checkpoint.resumption import ResumePoint, Resumption
+from exactstream.checkpoint.row_id_check import RowIdCheck
+from exactstream.checkpoint.skip_definition import upgrade_skips
+from exactstream.checkpoint.skips import SkipStore
+from exactstream.checkpoint.takedowns import UnwrittenObjects, check_takedowns
+from exactstream.order.resume import create_initial_state
+from exactstream.order.state import JobSettings, JobState
+from exactstream.storage import Store
+
+
+def read_checkpoint_objects(
+    store: Store, entry: CheckpointEntry
+) -> tuple[Manifest, SegmentSummary]:
+    """Raise `DamagedCheckpointError` if the manifest or a bad-row segment is missing."""
+    manifest, _, summary = run_requests(
+        store,
+        partial(read_manifest, store, entry),
+        partial(check_last_segment, store, entry),
+        partial(check_segment_names, store, entry),
+    )
+    return manifest, summary
+
+
+class ResumeReader:
+    """The public attributes describe the last point that it has returned.
+
+    Attributes:
+        changes: The checkpoint's changes of settings, followed by that of this run.
+        has_exclusions_for_replaced_build: Whether there are such ones that no record has yet.
+        first_unused_start: The first start of the same loader's earlier runs without a commit.
+    """
+
+    def __init__(
+        self,
+        store: Store,
+        settings: JobSettings,
+        corpora: Mapping[str, CorpusFiles],
+        has_loaded_state: bool,
+    ) -> None:
+        self.changes: list[SettingsChange] = []
+        self.exclusions: JobExclusions = {}
+        self.has_exclusions_for_replaced_build = False
+        self.takedown_objects: UnwrittenObjects = {}
+        self.resumption: Resumption | None = None
+        self.first_unused_start: StartRecord | None = None
+        self._store = store
+        self._settings = settings
+        self._corpora = corpora
+        self._has_loaded_state = has_loaded_state
+
+    def read_initial_point(self, last: LogRecord | None) -> ResumePoint:
+        """Return the point before step 0, as of the record `last`."""
+        self.resumption = None
+        recorded = read_exclusions(self._store, self._find_exclusion_record(last))
+        settings, self.exclusions = extend_exclusions(
+            self._store, self._settings, recorded, self._corpora
+        )
+        self._check_excluded_rows(last, settings, recorded)
+        self.changes = [SettingsChange(0, settings)]
+        return ResumePoint(
+            None, replace(create_initial_state(settings), exclusions=self.exclusions)
+        )
+
+    def read_saved_point(
+        self, last: LogRecord | None, entry: CheckpointEntry, manifest: Manifest
+    ) -> ResumePoint:
+        """Return the point of `entry`, as of the record `last`."""
+        store, saved = self._store, manifest.settings
+        skip_store = SkipStore(store)
+        phase = skip_store.add_defined_sources(entry.skips, manifest.state.phase)
+        settings = pin_sources(self._settings, replace(manifest.state, phase=phase), self._corpora)
+        skipped = skip_store.list_defined_sources(entry.skips)
+        check_corpora(store, settings, saved, manifest.state, self._corpora, skipped)
+        recorded = read_exclusions(
+            store, self._find_exclusion_record(last), manifest.state.exclusions
+        )
+        settings, self.exclusions = extend_exclusions(
+            store, settings, recorded, self._corpora, manifest
+        )
+        self._check_excluded_rows(last, settings, recorded, entry, phase.settings_by_name)
+        self.has_exclusions_for_replaced_build = any(
+            pinned.fingerprint != source.fingerprint
+            and source.name in self.exclusions
+            and not self.exclusions[source.name].has_same_rows(recorded.get(source.name))
+            for pinned, source in zip(settings.sources, self._settings.sources, strict=True)
+        )
+        self.changes = manifest.settings_changes
+        if settings != saved:
+            self.changes = [*self.changes, create_settings_change(store, entry, manifest, settings)]
+        entry = upgrade_skips(skip_store, entry, manifest, last, settings)
+        self.resumption = Resumption(skip_store, entry, manifest, settings, self.exclusions)
+        return self.resumption.create_point()
+
+    def write_skip_objects(self) -> None:
+        if self.resumption:
+            self.resumption.skip_store.write_objects()
+
+    def list_checkpoint_skips(self, state: JobState) -> tuple[Skip, ...]:
+        return self.resumption.list_checkpoint_skips(state) if self.resumption else ()
+
+    def _find_exclusion_record(self, last: LogRecord | None) -> LogRecord | None:
+        """This loader's unused earlier runs may have applied its row IDs to another build."""
+        if start := self.first_unused_start:
+            return read_record(self._store, start.number - 1) if start.number > 1 else None
+        return last
+
+    def _check_excluded_rows(
+        self,
+        last: LogRecord | None,
+        settings: JobSettings,
+        recorded: JobExclusions,
+        entry: CheckpointEntry | None = None,
+        pinned_names: Container[str] = (),
+    ) -> None:
+        """Raise if a takedown's row is not excluded, or if `excluded_row_ids` are ambiguous."""
+        store, corpora = self._store, self._corpora
+        self.takedown_objects = check_takedowns(store, settings, self.exclusions, corpora)
+        check = RowIdCheck(store, last, recorded, corpora)
+        for source in settings.sources:
+            if entry and source.name not in pinned_names:
+                check.check_added_source(source, entry.run_number)
+            if self._has_loaded_state:
+                check.check_loaded_state(source)
