@@ -244,6 +244,8 @@ class GroupStart(Message, frozen=True):
     # Set if the sender has taken over. Each listed number then gets a `HoldingUpdate`, followed by
     # the last `Progress`, the `SlotReport`s that end after this item, and the offers.
     logged_item: int | None = None
+    # For a worker's first group: a state of the lineage without splits, which names its indexes.
+    state: JobState | None = None
 
 
 class GroupEnd(Message, frozen=True):

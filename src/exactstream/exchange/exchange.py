@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 from exactstream.errors import CoordinationError
 from exactstream.exchange.fetcher import ItemFetcher
-from exactstream.exchange.items import ItemReply, OwnedItems, ReceivedItems
+from exactstream.exchange.items import ItemReply, OwnedItems, ReceivedItems, create_reply
 from exactstream.exchange.messages import (
     ExchangeEvent,
     ExchangeRequest,
@@ -126,8 +126,8 @@ class ItemExchange:
 
     def answer_request(self, keys: IntArray) -> ItemReply:
         """A released step gets no items. Only a consumer that has left or retried asks for one."""
-        items = self._find_items(keys)
-        return items.create_reply(keys) if items else ItemReply(b"", [])
+        items = self.copy_items(keys)
+        return create_reply(*items) if items else ItemReply(b"", [])
 
     def copy_items(self, keys: IntArray) -> tuple[list[Any], IntArray] | None:
         """No other worker gets these items, so the trainer may have the originals."""

@@ -55,20 +55,22 @@ class OwnedItems(NamedTuple):
         indices: IntArray = self.records["slot"].searchsorted(keys[:, 0]) + keys[:, 1]
         return indices
 
-    def create_reply(self, keys: IntArray) -> ItemReply:
-        indices, byte_count = self.find_indices(keys), 0
-        values: list[bytes | tuple[str]] = []
-        for index in indices.tolist():
-            try:
-                if len(data := encode_item(self.values[index])) > _MAX_ITEM_BYTES:
-                    raise UnencodableError(f"it has over {_MAX_ITEM_BYTES} bytes")
-                values.append(data)
-                byte_count += len(data)
-            except UnencodableError as error:
-                values.append((str(error),))
-            if byte_count >= REPLY_BYTES:
-                break
-        return ItemReply(self.ids[:, indices[: len(values)]].astype("<i8").tobytes(), values)
+
+def create_reply(items: list[Any], ids: IntArray) -> ItemReply:
+    """Encode the first of `items`, up to `REPLY_BYTES`."""
+    values: list[bytes | tuple[str]] = []
+    byte_count = 0
+    for item in items:
+        try:
+            if len(data := encode_item(item)) > _MAX_ITEM_BYTES:
+                raise UnencodableError(f"it has over {_MAX_ITEM_BYTES} bytes")
+            values.append(data)
+            byte_count += len(data)
+        except UnencodableError as error:
+            values.append((str(error),))
+        if byte_count >= REPLY_BYTES:
+            break
+    return ItemReply(ids[:, : len(values)].astype("<i8").tobytes(), values)
 
 
 def describe_items(

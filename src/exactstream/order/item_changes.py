@@ -143,6 +143,7 @@ class ItemRecorder:
         if step.is_last_in_epoch and stop_item > self.stop_item:
             self._add_pass_ends(stop_item - 1)
         count = self._item_numbers.searchsorted(stop_item)  # Including those of `drop_last`.
+        step.item_numbers = self._item_numbers[: len(step.rows)].tobytes()
         step.item_checksums = self._checksums[: len(step.rows)].tobytes()
         self._item_numbers, self._checksums = self._item_numbers[count:], self._checksums[count:]
         step.boundary = step.boundary._replace(item_number=stop_item)

@@ -61,8 +61,13 @@ class Sequencer:
         send_event: Callable[[SequencerEvent], None],
         world_size: int = 1,
         recorder: ItemRecorder | None = None,
+        *,
+        has_fixed_rounds: bool = True,
     ) -> None:
-        """`state` holds the ascending `split_ids` only. `world_size` decides `Step.is_even`."""
+        """`state` holds the ascending `split_ids` only. `world_size` decides `Step.is_even`.
+
+        `has_fixed_rounds` needs a planner that knows of all bad rows. See `_count_fixed_rounds`.
+        """
         sources = state.phase.sources
         self.split_count = state.split_count
         self.split_ids = np.array(split_ids, np.int64)
@@ -86,6 +91,8 @@ class Sequencer:
         self._max_skipped_count += sum(steps.row_count for steps in state.omitted_steps)
         if any(s.exclusion_key and s.name not in state.exclusions for s in settings.sources):
             self._max_skipped_count = sys.maxsize  # Only a commit log puts exclusions in the state.
+        if not has_fixed_rounds:
+            self._max_skipped_count = sys.maxsize
         self._phase_index = 0
         self._progress: Progress | None = None
         self._summary_request: SummaryRequest | None = None

@@ -65,7 +65,7 @@ class Step:
         ids: A column per item.
         slots: The int64 slot of each item.
         is_even: Whether the ranks' item counts differ by at most one.
-        item_checksums: Their `compute_item_checksums`, if the pipeline reports to a step log.
+        item_numbers, item_checksums: Their int64 values, if the pipeline reports to a step log.
         summary, microbatch_offsets, fragment_indices: Set by `replace_items`.
     """
 
@@ -81,6 +81,7 @@ class Step:
     bad_rows: list[BadRow] = field(default_factory=list)
     dropped_row_ids: list[int] = field(default_factory=list)
     slots: bytes = b""
+    item_numbers: bytes = b""
     item_checksums: bytes = b""
     is_even: bool = True
     summary: StepSummary | None = None

@@ -3,6 +3,7 @@
 import math
 import threading
 import time
+from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import wait
@@ -38,55 +39,25 @@ _MAX_BYTES = 4 << 20  # Pickled. A list of token IDs takes about 13 times as muc
 _REPLY_SECONDS = 0.2  # A paused pipeline process must not delay the report of its stall.
 
 
-class PipelineClient(StepQueue):
-    """Keeps the next few of the steps in shared memory unpickled and collated, in a thread.
+class ProcessClient(ABC):
+    """Receives the messages of a pipeline process, and explains its exit.
 
     Args:
         forks: Those that run the transform for the process.
         monitor: That of `handle.calls`.
-        fail_run: Receives the error if the process ends unexpectedly.
     """
 
     def __init__(
-        self,
-        handle: PipelineHandle,
-        settings: PipelineSettings,
-        state: JobState,
-        stage: BatchStage,
-        forks: Sequence[ChildHandle],
-        monitor: CallMonitor,
-        send_event: Callable[[SequencerEvent], None],
-        fail_run: Callable[[Exception], None],
+        self, handle: PipelineHandle, forks: Sequence[ChildHandle], monitor: CallMonitor
     ) -> None:
-        split_ids = settings.list_split_ids(state.split_count)
-        sequencer = Sequencer(settings.job, state, split_ids, lambda _: None)
-        super().__init__(settings, state, sequencer.start, stage)
-        self.send_event = send_event
-        self.fail_run = fail_run
         self._handle = handle
         self._monitor = monitor
         self._forks = forks
         self._has_link = True
-        self._main_cause: str | None = None
-        self._wakeups: SimpleQueue[None] = SimpleQueue()
-        self._record_sizes: deque[int] = deque()  # Of the unpickled steps.
-        self._demanded_step_count = 0
-        self._release_counts = (0, 0)  # The last result of `_choose_release_counts`.
         self._is_closed = False
-        threading.Thread(target=self._run, name="exactstream-prefetch", daemon=True).start()
-        handle.link.start_receiving(self, self._handle_link_error)
 
     def get_status(self) -> PipelineStatus:
         return self._handle.read_status()
-
-    def describe_main_cause(self) -> str | None:
-        return self._main_cause
-
-    def find_blocking_read(self) -> tuple[float, str] | None:
-        read: tuple[float, str] | None = None
-        with suppress(TimeoutError):
-            read = self._handle.link.start_call("find_blocking_read").result(_REPLY_SECONDS)
-        return read
 
     def transform_rows(self, source_index: int, epoch: int, row_ids: list[int]) -> list[Any]:
         call = self._handle.link.start_call("transform_rows", source_index, epoch, row_ids)
@@ -97,18 +68,7 @@ class PipelineClient(StepQueue):
 
     def close(self) -> None:
         self._is_closed = True
-        super().close()
-        self.wake_refill_thread()
         self._handle.close()
-
-    # The messages of the process, besides `send_event`, `fail_run` and `report_read_timeout`.
-
-    def wake_refill_thread(self) -> None:
-        if self._wakeups.empty():
-            self._wakeups.put(None)
-
-    def set_main_cause(self, cause: str | None) -> None:
-        self._main_cause = cause
 
     def report_fork_exit(self, fork_index: int) -> str:
         """Fail the run, and return the result of `describe_exit`."""
@@ -130,6 +90,65 @@ class PipelineClient(StepQueue):
     def _report_exit(self, message: str) -> None:
         rows = self._monitor.describe_calls()
         self._report_failure(f"{message} in the transform, at {rows}" if rows else message)
+
+    @abstractmethod
+    def _report_failure(self, message: str) -> None: ...
+
+
+class PipelineClient(ProcessClient, StepQueue):
+    """Keeps the next few of the steps in shared memory unpickled and collated, in a thread.
+
+    `fail_run` receives the error if the process ends unexpectedly.
+    """
+
+    def __init__(
+        self,
+        handle: PipelineHandle,
+        settings: PipelineSettings,
+        state: JobState,
+        stage: BatchStage,
+        forks: Sequence[ChildHandle],
+        monitor: CallMonitor,
+        send_event: Callable[[SequencerEvent], None],
+        fail_run: Callable[[Exception], None],
+    ) -> None:
+        split_ids = settings.list_split_ids(state.split_count)
+        sequencer = Sequencer(settings.job, state, split_ids, lambda _: None)
+        StepQueue.__init__(self, settings, state, sequencer.start, stage)
+        ProcessClient.__init__(self, handle, forks, monitor)
+        self.send_event = send_event
+        self.fail_run = fail_run
+        self._main_cause: str | None = None
+        self._wakeups: SimpleQueue[None] = SimpleQueue()
+        self._record_sizes: deque[int] = deque()  # Of the unpickled steps.
+        self._demanded_step_count = 0
+        self._release_counts = (0, 0)  # The last result of `_choose_release_counts`.
+        threading.Thread(target=self._run, name="exactstream-prefetch", daemon=True).start()
+        handle.link.start_receiving(self, self._handle_link_error)
+
+    def describe_main_cause(self) -> str | None:
+        return self._main_cause
+
+    def find_blocking_read(self) -> tuple[float, str] | None:
+        read: tuple[float, str] | None = None
+        with suppress(TimeoutError):
+            read = self._handle.link.start_call("find_blocking_read").result(_REPLY_SECONDS)
+        return read
+
+    def close(self) -> None:
+        self._is_closed = True
+        StepQueue.close(self)
+        self.wake_refill_thread()
+        ProcessClient.close(self)
+
+    # The messages of the process, besides `send_event`, `fail_run` and `report_read_timeout`.
+
+    def wake_refill_thread(self) -> None:
+        if self._wakeups.empty():
+            self._wakeups.put(None)
+
+    def set_main_cause(self, cause: str | None) -> None:
+        self._main_cause = cause
 
     def _report_failure(self, message: str) -> None:
         # Another replica's process also exits if that replica has been refused. The coordinator

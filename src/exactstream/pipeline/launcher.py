@@ -3,7 +3,7 @@
 import logging
 import sys
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import ExitStack, suppress
 from dataclasses import replace
 from functools import partial
@@ -13,17 +13,24 @@ import msgspec
 import xxhash
 
 from exactstream.errors import ConfigurationError
+from exactstream.index import Index
 from exactstream.ipc.child_process import read_process_context
 from exactstream.options import LoaderOptions
 from exactstream.order.events import SequencerEvent
 from exactstream.order.state import JobState
 from exactstream.pipeline.client import PipelineClient
+from exactstream.pipeline.group_client import (
+    GroupClient,
+    LocalGroupClient,
+    ProcessGroupClient,
+    SendOutput,
+)
 from exactstream.pipeline.handle import PipelineHandle, start_pipeline_process
 from exactstream.pipeline.replicas import share_pipeline_process
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.pipeline.step_queue import BatchStage, ResumeBlocks, StepQueue
 from exactstream.pipeline.trainer_pool import TrainerPool
-from exactstream.transform.call_monitor import CallMonitor
+from exactstream.transform.call_monitor import CallMonitor, CallTable
 from exactstream.transform.caller import TransformCaller
 from exactstream.transform.executor import TransformPool
 from exactstream.transform.factory_pickle import pickle_factories
@@ -120,13 +127,15 @@ class PipelineLauncher:
         Replicas share a process if they have the same `run_token` and the same pickled transform.
         """
         options, indexes = self._options.transform, settings.indexes
-        monitors = [CallMonitor(self.pool.calls, options, indexes, fail_run)] if self.pool else []
         if not self._uses_process:
             # A trainer with a pipeline process starts sooner without these modules.
             from exactstream.pipeline.local_queue import LocalStepQueue
             from exactstream.pipeline.pipeline import Pipeline
 
             pipeline = Pipeline(settings, state, self.pool, send_event)
+            monitors = (
+                [self._create_monitor(self.pool.calls, indexes, fail_run)] if self.pool else []
+            )
             return StartedPipeline(LocalStepQueue(pipeline, state, stage), monitors)
         if self._pickle_file:
             self._pickle_file.seek(0)
@@ -147,12 +156,30 @@ class PipelineLauncher:
             handle = start_process()
             handle.link.send_message("stop_accepting_replicas")
         self._move_pickle_to_file()
-        fork_ids = [fork.process_id for fork in self._forks]
-        monitor = CallMonitor(handle.calls, options, indexes, fail_run, fork_ids=fork_ids)
+        monitor = self._create_monitor(handle.calls, indexes, fail_run)
         client = PipelineClient(
             handle, settings, state, stage, self._forks, monitor, send_event, fail_run
         )
         return StartedPipeline(client, [monitor])
+
+    def start_group(
+        self,
+        indexes: Mapping[str, Index],
+        send_output: SendOutput,
+        fail_run: Callable[[Exception], None],
+    ) -> tuple[GroupClient, list[CallMonitor]]:
+        """Prepare for the pipelines of an elastic worker, which then start without a process."""
+        request_count, pool = self._options.prefetch.request_count, self.pool
+        if not self._uses_process:
+            monitors = [self._create_monitor(pool.calls, indexes, fail_run)] if pool else []
+            return LocalGroupClient(pool, request_count, send_output), monitors
+        handle, storage = self._take_process(), self._options.storage
+        self._pickled_caller = b""
+        monitor = self._create_monitor(handle.calls, indexes, fail_run)
+        client = ProcessGroupClient(
+            handle, self._forks, monitor, request_count, storage, send_output, fail_run
+        )
+        return client, [monitor]
 
     def close(self) -> None:
         """Free everything except the pipelines, which their runs close."""
@@ -191,12 +218,22 @@ class PipelineLauncher:
             self.pool = TrainerPool(caller, options)
             self.pool.call_factories()
 
-    def _start_in_child(self, settings: PipelineSettings, state: JobState) -> PipelineHandle:
+    def _create_monitor(
+        self, calls: CallTable, indexes: Mapping[str, Index], fail_run: Callable[[Exception], None]
+    ) -> CallMonitor:
+        fork_ids = [fork.process_id for fork in self._forks]
+        return CallMonitor(calls, self._options.transform, indexes, fail_run, fork_ids=fork_ids)
+
+    def _take_process(self) -> PipelineHandle:
         handle, self._unused_handle = self._unused_handle, None
         if handle is None:
             self._send_transform(
                 handle := start_pipeline_process(self._options.transform, self._context)
             )
+        return handle
+
+    def _start_in_child(self, settings: PipelineSettings, state: JobState) -> PipelineHandle:
+        handle = self._take_process()
         snapshots = {name: index.create_snapshot() for name, index in settings.indexes.items()}
         arguments = (replace(settings, indexes={}), snapshots, self._options.storage, state)
         handle.link.send_message("start_pipeline", *arguments)

@@ -104,6 +104,7 @@ class Pipeline:
         state: JobState,
         pool: TransformPool | None,
         send_event: Callable[[SequencerEvent | ResumeBlocks], None],
+        read_threads: DaemonThreadPool | None = None,
     ) -> None:
         job, indexes = settings.job, settings.indexes
         self.settings = settings
@@ -126,7 +127,9 @@ class Pipeline:
         if pool or state.samples:
             send_event(TransformNotice())
         self.boundary = self._scheduler.sequencer.start  # After the last released step.
-        self._read_threads = DaemonThreadPool(settings.prefetch.request_count, "read", shrinks=True)
+        self._read_threads = read_threads or DaemonThreadPool(
+            settings.prefetch.request_count, "read", shrinks=True
+        )
         self._inbox: SimpleQueue[PlannerEvent | _FinishedRead | None] = SimpleQueue()
         # The `boundary` and `global_item_count` of each built step that is not released yet.
         self._unreleased_steps: deque[tuple[StepBoundary, int]] = deque()
@@ -163,11 +166,14 @@ class Pipeline:
         indexes = self.settings.indexes.values()
         return find_blocking_read(store for index in indexes for store in index.stores)
 
-    def close(self) -> None:
-        """Stop the thread and release its memory. A running transform call finishes first."""
+    def stop(self) -> None:
+        """Have the thread end and release its memory. A running transform call finishes first."""
         self._is_closed = True
         self._has_stopped.set()
         self._inbox.put(None)
+
+    def close(self) -> None:
+        self.stop()
         self._read_threads.close()
         if threading.current_thread() is not self._thread:
             self._thread.join(_CLOSE_SECONDS)
@@ -196,7 +202,7 @@ class Pipeline:
     def _produce_steps(self) -> None:
         try:
             wait_seconds = 0.0
-            while not self._scheduler.sequencer.is_finished:
+            while self._has_more_steps():
                 self._handle_events(wait_seconds)
                 if self._is_closed:
                     return
@@ -218,6 +224,9 @@ class Pipeline:
         finally:
             self._has_stopped.set()
             del self._scheduler, self._processor
+
+    def _has_more_steps(self) -> bool:
+        return not self._scheduler.sequencer.is_finished
 
     def _flush_while_blocked(self, flush_progress: Callable[[], None]) -> None:
         """Keep a slow transform call or local read from delaying the checkpoints of built steps."""
@@ -254,13 +263,7 @@ class Pipeline:
         scheduler, processor = self._scheduler, self._processor
         self._is_waiting_for_planner = False
         processor.finish_tasks(should_wait=False)
-        while self._released_step_count < self.consumed_step_count:
-            self.boundary, item_count = self._unreleased_steps.popleft()
-            self._released_step_count += 1
-            self._released_item_count += item_count
-        now = time.monotonic()
-        scheduler.demand_steps(self.demanded_step_count)
-        scheduler.advance_rounds(self._released_step_count, self._released_item_count, now)
+        self._advance_rounds(now := time.monotonic())
         if not processor.gate.has_deferred_events:
             self._unanswered_event = None
         self._send_resume_blocks()
@@ -277,6 +280,17 @@ class Pipeline:
         if task:
             processor.start_task(task, self.wake_thread)
         return 0.0 if is_busy else max(0.0, scheduler.read_policy.next_time - now)
+
+    def _advance_rounds(self, now: float) -> None:
+        while self._released_step_count < self.consumed_step_count:
+            self._release_step()
+        self._scheduler.demand_steps(self.demanded_step_count)
+        self._scheduler.advance_rounds(self._released_step_count, self._released_item_count, now)
+
+    def _release_step(self) -> None:
+        self.boundary, item_count = self._unreleased_steps.popleft()
+        self._released_step_count += 1
+        self._released_item_count += item_count
 
     def _start_reads(self, now: float) -> bool:
         """Submit reads with high latency, and perform others. Return whether one has finished."""
@@ -297,7 +311,7 @@ class Pipeline:
 
     def _run_read(self, read: Callable[[], Any]) -> Any:
         timeout_handler.set(self._output.report_read_timeout)
-        return read()
+        return None if self._is_closed else read()  # Other pipelines may wait for this thread.
 
     def _report_read(self, request: ReadRequest, future: Future[Any]) -> None:
         if not self._is_closed:

@@ -3,6 +3,7 @@
 Distances are numbers of the job's items, counted from the start of the run.
 """
 
+import math
 import sys
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any, NamedTuple
@@ -18,7 +19,7 @@ from exactstream.order.shuffle import IntArray
 from exactstream.order.state import BadRow, JobState
 from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.progress import ProgressFilter
-from exactstream.pipeline.settings import PipelineSettings
+from exactstream.pipeline.settings import OwnerWindow, PipelineSettings
 from exactstream.pipeline.step_queue import REQUIRED_STEP_COUNT, ResumeBlocks
 from exactstream.reading.block_cache import EXTRACTED, OPEN
 from exactstream.reading.limits import PrefetchLimits
@@ -34,6 +35,8 @@ from exactstream.reading.tasks import RowTask, take_task
 
 _PLANNED_ROW_COUNT = 16_384  # Planned ahead of the demand, to amortize the cost of planning.
 _MIN_PLANNED_QUEUE_ROWS = 16
+# The step log then outlasts a store outage of 60 s, although refills and segments lag behind.
+_OWNER_RESULT_SECONDS = 80.0
 _RESUME_BLOCK_SECONDS = 5.0  # The training time that a checkpoint's resume blocks cover.
 _RESUME_BLOCK_UPDATE_COUNT = 5  # How often they are recomputed within that time.
 
@@ -67,7 +70,13 @@ class Scheduler:
         split_ids = settings.list_split_ids(state.split_count)
         self._pipeline_count = count = settings.estimate_pipeline_count(state.split_count)
         self.sequencer = Sequencer(
-            settings.job, state, split_ids, self._progress.add_event, settings.world_size, recorder
+            settings.job,
+            state,
+            split_ids,
+            self._progress.add_event,
+            settings.world_size,
+            recorder,
+            has_fixed_rounds=settings.split_ids is None,
         )
         names = self.sequencer.source_names
         sources = {i: settings.indexes[n] for i, n in enumerate(names) if n in settings.indexes}
@@ -83,6 +92,10 @@ class Scheduler:
             self._plan.reads, settings.prefetch.request_count, rank, count
         )
         self.next_resume_step_count = 0.0
+        self._window: OwnerWindow | None = None
+        self._window_step_count = 0.0
+        self._offered_item_count = 0.0  # The steps up to here are built whatever the limits.
+        self._max_item_count = math.inf
         self._consumed_item_count = 0
         self._stop_slot = 0  # Rows are demanded for the slots before this one.
         self._is_idle = False  # Whether `take_task` would find nothing again.
@@ -118,6 +131,34 @@ class Scheduler:
         """Build this many steps of the run if memory allows, however few have been consumed."""
         self._depth.demanded_step_count = step_count
 
+    def set_limit_share(self, share: float) -> None:
+        """Use only this share of the worker's memory, `prefetch_rows` and read-ahead requests."""
+        self._plan.max_bytes = share * self._settings.prefetch.max_bytes
+        self._limits.row_share = self.read_policy.request_share = share
+
+    def follow_window(self, window: OwnerWindow, now: float) -> None:
+        """Take the role of `advance_rounds` in an ownership, which may lie ahead of `window`."""
+        first_item, batch_size = self.sequencer.start.item_number, self._get_batch_size()
+        consumed_count, last = window.consumed_item - first_item, self._window
+        if last and last.offer_stop_item > last.consumed_item:  # A longer jump is no consumption.
+            item_count = window.consumed_item - last.consumed_item
+            max_count = max(last.offer_stop_item, self._get_built_item()) - last.consumed_item
+            self._window_step_count += max(0, min(item_count, max_count)) / batch_size
+        else:  # The other ownerships work at least as far ahead as this one starts.
+            self._window_step_count = max(self._window_step_count, -consumed_count / batch_size)
+        # The others' steps end elsewhere, and are built once the round after them is confirmed.
+        max_batch_size = max(self._settings.job.batch_sizes)
+        stop_item = min(window.offer_stop_item + max_batch_size, window.stop_item)
+        self._window, self._offered_item_count = window, stop_item - first_item
+        self._max_item_count = window.stop_item - first_item + max_batch_size
+        self._depth.min_result_seconds = _OWNER_RESULT_SECONDS
+        step_count = int(self._window_step_count)
+        consumed_count = min(consumed_count, self._get_built_item() - first_item)
+        self.demand_steps(
+            step_count + 2 + int(stop_item - first_item - consumed_count) // batch_size
+        )
+        self.advance_rounds(step_count, consumed_count, now)
+
     def advance_rounds(self, step_count: int, item_count: int, now: float) -> None:
         """Build the steps that are final, and choose how far to work ahead.
 
@@ -131,10 +172,11 @@ class Scheduler:
         self._choose_limits()
         ahead_count = sequencer.builder.assembled_item_count - item_count
         required_round = sequencer.assembled_round - ahead_count // sequencer.split_count + 2
-        if sequencer.builder.step_count - step_count <= REQUIRED_STEP_COUNT:
+        if self._count_queued_steps() <= REQUIRED_STEP_COUNT or self._lacks_offers:
             required_round = sequencer.ready_round
         self._progress.send_progress(required_round, sequencer.schedule.stop_round)
         required_count = item_count + REQUIRED_STEP_COUNT * self._get_batch_size()
+        required_count = max(required_count, int(self._offered_item_count))
         self._progress.send_report(sequencer.start.item_number + required_count)
 
     @property
@@ -184,7 +226,7 @@ class Scheduler:
     def take_reads(self, now: float) -> Iterator[ReadRequest]:
         """Yield the reads to start now, the most urgent first."""
         plan, depth, sequencer = self._plan, self._depth, self.sequencer
-        queued_step_count = sequencer.builder.step_count - depth.step_count
+        queued_step_count = self._count_queued_steps()
         demanded_deadline = plan.demand_deadline if self._has_untaken_demands else -1
         result_count = (self._result_item - self._consumed_item_count) * self._rank_share
         memory, batch_size = self._limits.memory, self._get_batch_size()
@@ -194,10 +236,11 @@ class Scheduler:
         )
         # Steps that wait only for other ranks make none of this rank's reads urgent.
         ready_step_count = queued_step_count + sequencer.count_unconfirmed_slots() // batch_size
+        is_required = ready_step_count <= REQUIRED_STEP_COUNT or self._lacks_offers
         demand = ReadDemand(
             consumed_item_count=self._consumed_item_count,
             demanded_deadline=demanded_deadline,
-            required_deadline=demanded_deadline if ready_step_count <= REQUIRED_STEP_COUNT else -1,
+            required_deadline=demanded_deadline if is_required else -1,
             batch_size=batch_size,
             items_per_second=depth.steps_per_second * batch_size,
             item_bytes=self._limits.stored_item_bytes,
@@ -221,7 +264,7 @@ class Scheduler:
         self.next_resume_step_count = taken_count + step_count / _RESUME_BLOCK_UPDATE_COUNT
         cursors = boundary.cursors.values[:, CURSOR]
         blocks = self._plan.describe_next_blocks(cursors, step_count * self._get_batch_size())
-        return ResumeBlocks(boundary.step, blocks) if blocks else None
+        return ResumeBlocks(boundary.step, blocks, boundary.item_number) if blocks else None
 
     def finish_read(self, request: ReadRequest, result: Any) -> None:
         """Store a page, or a list with the content of each block, or handle a read's exception."""
@@ -240,6 +283,18 @@ class Scheduler:
     def item_bytes(self) -> float:
         return self._limits.item_bytes
 
+    @property
+    def _lacks_offers(self) -> bool:
+        return self._get_built_item() - self.sequencer.start.item_number < self._offered_item_count
+
+    def _get_built_item(self) -> int:
+        return self.sequencer.builder.boundary.item_number
+
+    def _count_queued_steps(self) -> int:
+        if window := self._window:
+            return max(0, self._get_built_item() - window.consumed_item) // self._get_batch_size()
+        return self.sequencer.builder.step_count - self._depth.step_count
+
     def _get_batch_size(self) -> int:
         return self._settings.job.get_batch_size(self.sequencer.builder.boundary.step)
 
@@ -251,8 +306,9 @@ class Scheduler:
         """Set the items up to which rows are transformed and read."""
         batch_size, world_size = self._get_batch_size(), self._pipeline_count
         result_count, queue_count = self._limits.choose_distances(batch_size, world_size)
-        self._result_item = self._consumed_item_count + result_count
-        queue_item = self._consumed_item_count + queue_count if queue_count else 0.0
+        max_item = self._max_item_count + self.sequencer.split_count
+        self._result_item = min(self._consumed_item_count + result_count, max_item)
+        queue_item = min(self._consumed_item_count + queue_count, max_item) if queue_count else 0.0
         stop_slot = self._choose_stop_slot()
         self._is_idle &= (stop_slot, queue_item) == (self._stop_slot, self._queue_item)
         self._stop_slot, self._queue_item = stop_slot, queue_item
@@ -270,7 +326,7 @@ class Scheduler:
             if max_slot - stop_slot >= min(min_count, split_count - stop_slot % split_count):
                 next_slot = stop_slot + task_count
                 stop_slot = min(next_slot + -next_slot % split_count, max_slot)
-        if builder.step_count - self._depth.step_count < REQUIRED_STEP_COUNT:
+        if self._count_queued_steps() < REQUIRED_STEP_COUNT or self._lacks_offers:
             stop_slot = max(stop_slot, sequencer.get_required_slot())
         return stop_slot
 

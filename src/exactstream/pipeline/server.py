@@ -1,4 +1,7 @@
-"""The main module of a pipeline process, which runs one `Pipeline` for a rank's local replicas."""
+"""The main module of a pipeline process, which runs one `Pipeline` for a rank's local replicas.
+
+For an elastic worker, it runs a `PipelineGroup` instead.
+"""
 
 import gc
 import logging
@@ -17,8 +20,8 @@ from typing import Any
 
 from exactstream.errors import TransformError
 from exactstream.formats.images import pillow_setup_hooks
-from exactstream.index.reader import IndexSnapshot
-from exactstream.ipc.rpc import Link, LinkClosedError, forward_log_records
+from exactstream.index.reader import Index, IndexSnapshot
+from exactstream.ipc.rpc import Link, LinkClosedError, copy_error, forward_log_records
 from exactstream.ipc.shared_memory import RecordWriter, SharedMemory
 from exactstream.options import TransformOptions
 from exactstream.order.events import (
@@ -30,6 +33,7 @@ from exactstream.order.events import (
 )
 from exactstream.order.state import JobState
 from exactstream.pipeline.child_pool import ChildPool
+from exactstream.pipeline.group import PipelineGroup
 from exactstream.pipeline.pipeline import Pipeline
 from exactstream.pipeline.records import encode_end, encode_step
 from exactstream.pipeline.settings import PipelineSettings
@@ -91,6 +95,8 @@ class _PipelineServer:
         self._unused_forks: deque[TransformProcess] = deque()
         self._request_threads = DaemonThreadPool(None, "request")
         self._pipeline: Pipeline | None = None
+        self._group: PipelineGroup | None = None
+        self._indexes: Mapping[str, Index] = {}
         self._status = PipelineStatus()
         self._event_count = 0
         self._main_cause: str | None = None
@@ -162,12 +168,36 @@ class _PipelineServer:
         state: JobState,
     ) -> None:
         try:
-            indexes = {name: s.open_index(storage_options) for name, s in snapshots.items()}
-            settings = replace(settings, indexes=indexes)
+            settings = self._open_indexes(settings, snapshots, storage_options)
             self._pipeline = Pipeline(settings, state, self._pool, self._send_event)
             self._pipeline.start(self)
         except Exception as error:
             self.end_steps(error)
+
+    def open_group(self, request_count: int) -> None:
+        self._group = group = PipelineGroup(
+            self._pool,
+            request_count,
+            partial(self._trainers[0].link.send_message, "send_output"),
+            lambda: self.set_status(group.measure_status()),
+            encodes_steps=True,
+        )
+
+    def set_group_sources(
+        self,
+        settings: PipelineSettings,
+        snapshots: Mapping[str, IndexSnapshot],
+        storage_options: StorageOptions | None,
+        state: JobState,
+    ) -> None:
+        assert self._group
+        try:
+            self._group.set_sources(self._open_indexes(settings, snapshots, storage_options), state)
+        except Exception as error:
+            self._trainers[0].link.send_message("fail_run", copy_error(error))
+
+    def call_group(self, method_name: str, *arguments: object) -> None:
+        getattr(self._group, method_name)(*arguments)
 
     def add_replica(self, descriptor: int) -> None:
         trainer = self.add_trainer(Link(socket.socket(fileno=descriptor)))
@@ -215,11 +245,11 @@ class _PipelineServer:
         self, source_index: int, epoch: int, row_ids: list[int]
     ) -> Future[list[bytes]]:
         def pickle_results() -> list[bytes]:
-            if self._pipeline is None:
+            if (pipeline := self._pipeline or self._group) is None:
                 raise TransformError("the pipeline process has failed to start its pipeline")
             return [
                 r.data if type(r) is PickledResult else pickle_result(r, checks_images=False)
-                for r in self._pipeline.transform_rows(source_index, epoch, row_ids)
+                for r in pipeline.transform_rows(source_index, epoch, row_ids)
             ]
 
         return self._request_threads.submit_task(pickle_results)
@@ -242,14 +272,13 @@ class _PipelineServer:
             self._wake_readers()
 
     def set_status(self, status: PipelineStatus) -> None:
-        assert self._pipeline
         pool_nanoseconds = self._pool.sum_process_nanoseconds() if self._pool else 0
         with self._lock:
             self._send_main_cause()
             self._status = status._replace(
                 is_waiting_for_replica=self._is_waiting_for_replica,
                 cpu_nanoseconds=time.process_time_ns() + pool_nanoseconds,
-                **sum_statistics(self._pipeline.settings.indexes.values())._asdict(),
+                **sum_statistics(self._indexes.values())._asdict(),
             )
             self._writer.write_counters(self._status)
 
@@ -259,6 +288,15 @@ class _PipelineServer:
     def report_read_timeout(self, error: Exception, start_time: float) -> None:
         for link in self._list_links():  # The processes of a machine share `time.monotonic`.
             link.send_message("report_read_timeout", error, start_time)
+
+    def _open_indexes(
+        self,
+        settings: PipelineSettings,
+        snapshots: Mapping[str, IndexSnapshot],
+        storage_options: StorageOptions | None,
+    ) -> PipelineSettings:
+        self._indexes = {name: s.open_index(storage_options) for name, s in snapshots.items()}
+        return replace(settings, indexes=self._indexes)
 
     def _list_links(self) -> list[Link]:
         return [trainer.link for trainer in self._trainers]

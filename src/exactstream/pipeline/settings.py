@@ -1,10 +1,15 @@
 """What a rank's pipeline reads, and within which limits."""
 
+import math
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from typing import NamedTuple
+
+from msgspec import structs
 
 from exactstream.index import Index
 from exactstream.options import PrefetchOptions
+from exactstream.order.batch_sizes import apply_targets
 from exactstream.order.ownership import get_owned_splits
 from exactstream.order.state import JobSettings
 
@@ -38,3 +43,31 @@ class PipelineSettings:
     def estimate_pipeline_count(self, split_count: int) -> int:
         """Return how many pipelines of this size the job has."""
         return split_count // len(self.split_ids) if self.split_ids else self.world_size
+
+
+class OwnerWindow(NamedTuple):
+    """The `Window` of an ownership that ends at `stop_item`."""
+
+    released_item: int
+    consumed_item: int
+    offer_stop_item: int
+    stop_item: float = math.inf
+
+    def is_due(self, start_item: int) -> bool:
+        """Return whether the step that starts at `start_item` is offered."""
+        return start_item < min(self.offer_stop_item, self.stop_item)
+
+
+def create_owner_settings(
+    settings: PipelineSettings, split_ids: Sequence[int], start_item: int
+) -> PipelineSettings:
+    """An ownership's steps only carry its items, so they depend on no group and drop nothing."""
+    job = structs.replace(apply_targets(settings.job), drop_last=False)
+    return replace(
+        settings,
+        job=job,
+        rank=0,
+        world_size=1,
+        split_ids=tuple(split_ids),
+        first_item_number=start_item,
+    )

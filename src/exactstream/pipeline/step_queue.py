@@ -58,6 +58,14 @@ class ResumeBlocks(NamedTuple):
 
     step: int
     blocks: BlockRecords
+    item_number: int = 0
+
+
+class PipelineFailure(NamedTuple):
+    """An ownership's pipeline builds no item from `stop_item` on."""
+
+    stop_item: int
+    error: BaseException
 
 
 class PipelineStatus(NamedTuple):

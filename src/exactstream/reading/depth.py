@@ -27,6 +27,7 @@ class DepthController:
     def __init__(self, has_transform: bool) -> None:
         self.step_count = self.demanded_step_count = 0
         self.steps_per_second = _INITIAL_STEPS_PER_SECOND
+        self.min_result_seconds = 0.0
         self._has_transform = has_transform
         self._max_task_seconds = 0.0
         self._samples: list[tuple[int, float]] = []  # Up to two step counts with their times.
@@ -54,6 +55,7 @@ class DepthController:
         elif not has_high_latency:
             refill_seconds = _LOCAL_RESULT_STEP_COUNT / self.steps_per_second
             seconds = max(_LOCAL_RESULT_SECONDS, min(seconds, refill_seconds))
+        seconds = max(seconds, self.min_result_seconds)
         lowest, highest = _RESULT_STEP_COUNTS
         step_count = max(lowest, min(highest, seconds * self.steps_per_second))
         step_count = min(step_count, _RESULT_RAMP_STEPS * self.step_count)

@@ -27,12 +27,14 @@ class PrefetchLimits:
         row_rate: This rank's rows per item.
         stored_item_bytes: The stored bytes that this rank reads per item.
         lane_bytes: The memory of a newly opened block for each of its lanes.
+        row_share: The part of `prefetch_rows` that this pipeline may use.
     """
 
     def __init__(self, plan: RowPlan, prefetch_rows: int | None, has_transform: bool) -> None:
         self.depth = DepthController(has_transform)
         self.task_row_count = 2 * max(1, len(plan.sequencer.split_ids))
         self.has_high_latency = False
+        self.row_share = 1.0
         self._plan = plan
         self._prefetch_rows = prefetch_rows
         is_plain = not (has_transform or plan.packing)
@@ -100,7 +102,11 @@ class PrefetchLimits:
         split_count, depth = self._plan.sequencer.split_count, self.depth
         # All ranks use the largest share, since the shallowest queue limits the confirmations.
         share = -(-split_count // world_size) / split_count
-        read_count = math.inf if self._prefetch_rows is None else self._prefetch_rows / share
+        read_count = (
+            math.inf
+            if self._prefetch_rows is None
+            else self._prefetch_rows * self.row_share / share
+        )
         result_count = min(
             depth.count_result_steps(self.has_high_latency) * batch_size,
             self.memory.result_bytes / self.item_bytes / share,

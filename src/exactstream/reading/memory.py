@@ -40,7 +40,7 @@ class MemoryLimits(NamedTuple):
     separates_rows: bool = False
 
 
-def subtract_index_bytes(max_bytes: int, index_bytes: float) -> float:
+def subtract_index_bytes(max_bytes: float, index_bytes: float) -> float:
     """Return the budget to divide. Indexes reduce it by at most half, which limits the rereads."""
     return max(max_bytes / 2, max_bytes - index_bytes)
 

@@ -59,7 +59,7 @@ class RowPlan:
         self.demand_deadline = self.page_byte_count = 0
         self.sequencer = sequencer
         self.sources = sources
-        self._max_bytes = max_bytes
+        self.max_bytes: float = max_bytes
         self._index_byte_count = sum(source.root_byte_count for source in sources.values())
         self._resume_blocks = resume_blocks
         self._settings = settings
@@ -77,7 +77,7 @@ class RowPlan:
     @property
     def budget_bytes(self) -> float:
         """What the sources' roots and layouts leave of `max_bytes`."""
-        return subtract_index_bytes(self._max_bytes, self._index_byte_count)
+        return subtract_index_bytes(self.max_bytes, self._index_byte_count)
 
     @property
     def _max_idle_bytes(self) -> float:

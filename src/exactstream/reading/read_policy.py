@@ -66,11 +66,13 @@ class ReadPolicy:
 
     Attributes:
         next_time: When `take_requests` has more, unless an event comes first.
+        request_share: The part of the worker's read-ahead requests that this pipeline may use.
     """
 
     def __init__(self, reads: ReadQueue, request_count: int, rank: int, world_size: int) -> None:
         """At most `request_count` reads run at once, and half as many for read-ahead."""
         self.next_time = math.inf
+        self.request_share = 1.0
         self._reads = reads
         self._request_count = request_count
         self._rank = rank
@@ -127,7 +129,8 @@ class ReadPolicy:
         limits = (demand.stored_bytes_per_lane / 2, item_count)
         if deadline <= urgent_deadline or not demand.has_high_latency:
             return self._reads.take_request(*limits)
-        if not demand.is_read_ahead_allowed or 2 * len(self._running) >= self._request_count:
+        max_count = self._request_count * self.request_share / 2
+        if not demand.is_read_ahead_allowed or len(self._running) >= max_count:
             return None
         rate = _FILL_FACTOR * demand.items_per_second * demand.item_bytes
         rate = max(rate, _MIN_FILL_BYTES_PER_SECOND / self._world_size)
