@@ -4,6 +4,8 @@ import time
 from contextlib import suppress
 from functools import partial
 
+from msgspec.structs import replace
+
 from exactstream.checkpoint.bad_row_check import SegmentSummary
 from exactstream.checkpoint.bad_rows import BadRowChunk
 from exactstream.checkpoint.encoding import PendingObjects
@@ -62,9 +64,12 @@ class CheckpointWriter:
         metadata_json: str,
         skips: tuple[Skip, ...],
         parent: CheckpointEntry | None,
+        lineage_id: str | None = None,
+        item_number: int = 0,
     ) -> CheckpointEntry:
         """`parent` is the latest checkpoint, or one of its ancestors."""
         entry = self._write_objects(state, metadata_json, skips, parent)
+        entry = replace(entry, lineage_id=lineage_id, item_number=item_number)
         self.uncommitted_chunks = []
         try:
             self.records.append_commit(entry)

@@ -18,6 +18,7 @@ from exactstream.checkpoint.exclusions import (
     write_exclusions,
 )
 from exactstream.checkpoint.history import CheckpointHistory, read_checkpoint
+from exactstream.checkpoint.lineages import copy_lineage
 from exactstream.checkpoint.log import (
     append_record,
     find_record,
@@ -295,6 +296,8 @@ def _copy_checkpoint(
         target.write_object(name, source.read_object(name))
     _copy_file_tables(source, fingerprints, target)
     copy_takedown_records(source, target)
+    lineage_id = f"{number}-{writer_id[:16]}"
+    has_log = copy_lineage(source, entry, target, lineage_id)
     summary = SegmentSummary().add_names([segment.name] if segment else [])
     entry = replace(
         entry,
@@ -306,6 +309,7 @@ def _copy_checkpoint(
         earlier_bad_row_segment=None,
         bad_row_name_digest=summary.digest,
         bad_row_object_count=summary.name_count,
+        lineage_id=lineage_id if has_log else None,
     )
     exclusion_reference = write_exclusions(target, None, exclusions)
     return ForkRecord(

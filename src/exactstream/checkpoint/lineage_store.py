@@ -1,7 +1,6 @@
 """Stores the step log of one lineage as a chain of conditionally created segments."""
 
-import operator
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -11,6 +10,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from exactstream.checkpoint.encoding import encode_object, read_object
+from exactstream.checkpoint.log import run_requests
 from exactstream.checkpoint.names import get_lineage_index_name, get_segment_name
 from exactstream.errors import CheckpointError, DamagedCheckpointError, StorageError
 from exactstream.order.state import BadRow, JobSettings, JobState
@@ -79,13 +79,41 @@ def iterate_segments(store: Store, lineage_id: str, first_number: int) -> Iterat
 
 @dataclass(frozen=True)
 class LineageStore:
-    """All methods block. `state` is that of a launch, at position `item_number`."""
+    """All methods but `start_lineage` block.
+
+    Attributes:
+        state: That of a launch, at position `item_number`.
+        branch_id: If the launch continues a lineage, the ID of a new one that starts at `state`.
+    """
 
     store: Store
     lineage_id: str
     settings: JobSettings
     state: JobState
     item_number: int = 0
+    branch_id: str | None = None
+
+    def start_lineage(self, record_number: int | None = None) -> "LineageStore":
+        """Return a lineage with `state` as its origin; with a run's number, only for that run."""
+        number, _, digest = (self.branch_id or self.lineage_id).partition("-")
+        lineage_id = f"{number if record_number is None else record_number}-{digest}"
+        return LineageStore(self.store, lineage_id, self.settings, self.state)
+
+    def find_launch_log(self) -> StepLog | None:
+        """Return the log around the launch's position, if it has the cursors of `state` there.
+
+        It lacks them after a partial copy of the location, and if a run that was not elastic ended
+        between a commit and the next segment. `start_lineage` is the remedy.
+        """
+        try:
+            log = self.read_log()
+        except CheckpointError:
+            return None
+        if log.head_item < self.item_number:
+            return None
+        logged = log.create_state(self.item_number, 0)
+        states = [(s.cursors, s.split_tables, s.token_ranges) for s in (logged, self.state)]
+        return log if states[0] == states[1] else None
 
     def append_segment(self, segment: Segment) -> Segment:
         """Return the stored segment of that number: `segment`, or that of an earlier writer.
@@ -95,11 +123,8 @@ class LineageStore:
         """
         store, number = self.store, segment.number
         name, data = get_segment_name(self.lineage_id, number), encode_object(segment)
-        requests: list[Callable[[], object]] = [
-            partial(store.create_object, name, data),
-            partial(self._check_predecessor, number),
-        ]
-        if not map_requests(operator.call, requests, is_concurrent=store.has_high_latency)[0]:
+        check = partial(self._check_predecessor, number)
+        if not run_requests(store, check, partial(store.create_object, name, data))[1]:
             if (stored := find_segment(store, self.lineage_id, number)) is None:
                 raise self._create_missing_error(number)
             segment = stored

@@ -4,6 +4,7 @@ import time
 from functools import partial
 
 from exactstream.checkpoint.fence import find_fence_request
+from exactstream.checkpoint.lineages import LogRetention
 from exactstream.checkpoint.log import (
     append_record,
     find_record,
@@ -57,6 +58,7 @@ class RecordWriter:
         # A record whose append raised. It may exist, so it precedes any further record.
         self._unresolved: LogRecord | None = None
         self._retained: RetainedCheckpoints | None = None
+        self._log_retention = LogRetention(store)
         self._hint_number = 0  # The last that this run has written.
         self._location_error: CheckpointLocationLostError | None = None
         self._fence_request_error: RunSupersededError | None = None
@@ -179,3 +181,5 @@ class RecordWriter:
             names.update(list_unused_manifests(store, retained, commit.number))
         run_requests(store, self.write_hint, partial(store.delete_objects, sorted(names)))
         self.may_have_unused_manifests = False
+        if expired:
+            self._log_retention.delete_segments(self._retained.list_retained(), self.last.number)

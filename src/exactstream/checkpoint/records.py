@@ -107,6 +107,8 @@ class CheckpointEntry(Struct, frozen=True):
     bad_row_name_digest: int | None = None
     schedule_step: int | None = None
     bad_row_object_count: int = 0  # The names in `bad_row_name_digest`. 0 before format 5.
+    lineage_id: str | None = None  # Of the step log in which it has the position `item_number`.
+    item_number: int = 0
 
     @property
     def last_bad_row_segment(self) -> ObjectReference | None:

@@ -22,6 +22,7 @@ from exactstream.checkpoint.encoding import compute_checksum, encode_object, rea
 from exactstream.checkpoint.status import RunStatus
 from exactstream.errors import DamagedCheckpointError
 from exactstream.order.state import BadRow
+from exactstream.step_log.segments import Segment
 from exactstream.storage import Store
 from exactstream.threads import map_requests
 
@@ -52,6 +53,8 @@ def redact_location(store: Store, is_erased: Callable[[BadRow], bool]) -> Redact
     def redact_object(name: str) -> Redaction:
         if name.startswith(names.STATUS_DIRECTORY):
             return _redact_status(store, name)
+        if name.startswith(names.STEP_LOG_DIRECTORY):
+            return _redact_log_segment(store, name, is_erased)
         try:
             return _redact_segment(store, name, is_erased, stored_names)
         except DamagedCheckpointError as error:
@@ -62,7 +65,12 @@ def redact_location(store: Store, is_erased: Callable[[BadRow], bool]) -> Redact
 
     errors: list[str] = []
     cache_names = delete_row_caches(store)
-    directories = (names.BAD_ROW_DIRECTORY, names.REDACTED_PREFIX, names.STATUS_DIRECTORY)
+    directories = (
+        names.BAD_ROW_DIRECTORY,
+        names.REDACTED_PREFIX,
+        names.STATUS_DIRECTORY,
+        names.STEP_LOG_DIRECTORY,
+    )
     stored_names = {info.name for prefix in directories for info in store.list_objects(prefix)}
     original_names = {name.removeprefix(names.REDACTED_PREFIX) for name in stored_names}
     own_names = sorted(filter(names.is_own_name, original_names))
@@ -98,6 +106,26 @@ def _redact_status(store: Store, name: str) -> Redaction:
         return Redaction([], [name] if status.error else [])
     store.write_object(name, encode_object(replace(status, error=REDACTED_MESSAGE)))
     return Redaction([name], [name])
+
+
+def _redact_log_segment(store: Store, name: str, is_erased: Callable[[BadRow], bool]) -> Redaction:
+    """Overwrite it, since nothing holds its checksum and no order depends on a message."""
+    if not name[-1].isdecimal():  # The lineage's index.
+        return Redaction([], [])
+    try:
+        segment = read_object(store, name, Segment)
+    except FileNotFoundError:  # Retention has deleted it.
+        return Redaction([], [name])
+    except DamagedCheckpointError:  # A resume then starts another lineage.
+        store.delete_objects([name])
+        return Redaction([name], [name])
+    rows = [
+        replace(p, row=replace(p.row, message=REDACTED_MESSAGE)) if is_erased(p.row) else p
+        for p in segment.bad_rows
+    ]
+    if is_changed := rows != segment.bad_rows:
+        store.write_object(name, encode_object(replace(segment, bad_rows=rows)))
+    return Redaction([name] * is_changed, [name] * any(is_erased(p.row) for p in rows))
 
 
 def _redact_segment(

@@ -12,6 +12,7 @@ from exactstream.checkpoint.bad_row_check import (
 )
 from exactstream.checkpoint.corpora import CorpusFiles, JobExclusions, check_corpora, pin_sources
 from exactstream.checkpoint.exclusions import extend_exclusions, read_exclusions
+from exactstream.checkpoint.lineages import open_lineage
 from exactstream.checkpoint.log import read_record, run_requests
 from exactstream.checkpoint.manifest import (
     Manifest,
@@ -79,9 +80,8 @@ class ResumeReader:
         )
         self._check_excluded_rows(last, settings, recorded)
         self.changes = [SettingsChange(0, settings)]
-        return ResumePoint(
-            None, replace(create_initial_state(settings), exclusions=self.exclusions)
-        )
+        state = replace(create_initial_state(settings), exclusions=self.exclusions)
+        return ResumePoint(None, state, lineage=open_lineage(self._store, last, settings, state))
 
     def read_saved_point(
         self, last: LogRecord | None, entry: CheckpointEntry, manifest: Manifest
@@ -110,7 +110,7 @@ class ResumeReader:
         if settings != saved:
             self.changes = [*self.changes, create_settings_change(store, entry, manifest, settings)]
         entry = upgrade_skips(skip_store, entry, manifest, last, settings)
-        self.resumption = Resumption(skip_store, entry, manifest, settings, self.exclusions)
+        self.resumption = Resumption(skip_store, entry, manifest, settings, self.exclusions, last)
         return self.resumption.create_point()
 
     def write_skip_objects(self) -> None:

@@ -6,9 +6,11 @@ from msgspec.structs import replace
 
 from exactstream.checkpoint.corpora import JobExclusions
 from exactstream.checkpoint.exclusions import relocate_compiled_lists
+from exactstream.checkpoint.lineage_store import LineageStore
+from exactstream.checkpoint.lineages import open_lineage
 from exactstream.checkpoint.listed_errors import find_listed_error_types
 from exactstream.checkpoint.manifest import Manifest
-from exactstream.checkpoint.records import CheckpointEntry, Skip
+from exactstream.checkpoint.records import CheckpointEntry, LogRecord, Skip
 from exactstream.checkpoint.skip_replay import ReplayResult, ReplayTask, SkipResolver
 from exactstream.checkpoint.skip_selection import select_skips
 from exactstream.checkpoint.skips import (
@@ -28,6 +30,12 @@ class ResumePoint(NamedTuple):
     replay: ReplayTask | None = None  # If set, it starts from `state`, and another point follows.
     # The sources whose functions `entry` has no sample of. The run stores one before any step.
     unsampled_names: tuple[str, ...] = ()
+    lineage: LineageStore | None = None  # None with `replay`, and without a checkpoint location.
+
+    @property
+    def item_number(self) -> int:
+        """The position of `state` in `lineage`."""
+        return self.lineage.item_number if self.lineage else 0
 
 
 class Resumption:
@@ -40,7 +48,9 @@ class Resumption:
         manifest: Manifest,
         settings: JobSettings,
         exclusions: JobExclusions,
+        last: LogRecord | None = None,
     ) -> None:
+        self._last, self._manifest = last, manifest
         self.skip_store = skip_store
         self._skips: tuple[Skip, ...] = ()
         self._entry = entry
@@ -79,7 +89,9 @@ class Resumption:
                 state = replace(state, pending_skip_rows=rows)
         state = replace(state, earlier_samples=self._list_earlier_samples(state))
         state = replace(state, listed_error_types=self._listed_error_types)
-        return ResumePoint(entry, state, unsampled_names=unsampled_names)
+        resumed, skips = (entry, self._manifest), run.withheld_skips
+        lineage = open_lineage(skip_store.store, self._last, settings, state, resumed, skips)
+        return ResumePoint(entry, state, None, unsampled_names, lineage)
 
     def _list_earlier_samples(self, state: JobState) -> Samples:
         """Return the samples that `state` has discarded although their tokens may not change."""

@@ -227,7 +227,12 @@ class RunLog(LogUser):
         return resumption.create_point()
 
     def commit_checkpoint(
-        self, state: JobState, metadata_json: str, chunks: list[BadRowChunk]
+        self,
+        state: JobState,
+        metadata_json: str,
+        chunks: list[BadRowChunk],
+        lineage_id: str | None = None,
+        item_number: int = 0,
     ) -> CheckpointEntry:
         """Save a checkpoint. If this fails, `chunks` become part of the next one."""
         writer = self._get_writer()
@@ -236,7 +241,10 @@ class RunLog(LogUser):
         self.write_file_tables()
         state = replace(state, exclusions=self._reader.exclusions)
         skips = self._reader.list_checkpoint_skips(state)
-        return writer.commit_checkpoint(state, metadata_json, skips, writer.records.last.latest)
+        parent = writer.records.last.latest
+        return writer.commit_checkpoint(
+            state, metadata_json, skips, parent, lineage_id, item_number
+        )
 
     def maintain_location(self) -> None:
         """Update the log's hint and delete the checkpoints beyond the retention."""
