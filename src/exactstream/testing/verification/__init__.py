@@ -8,4 +8,7 @@ that one bug cannot be in both. It does share file selection, subsets and the co
 - An *entry* is one row in one batch, or when packing the part of one row in one sequence.
 - A *unit* is what must be delivered once per epoch: a row, or a token when packing.
 - A *lineage* is the steps of a run and of the earlier runs whose checkpoints it descends from.
+
+No process holds all rows or entries. They are kept in temporary files, and checked in tasks that
+each cover a range of steps or of row IDs.
 """

@@ -1,75 +1,77 @@
 """Checks that each rank of a run has received the items that the assignment gives it."""
 
 from collections.abc import Iterator
+from functools import partial
 
 import numpy as np
 
 from exactstream.assignment.records import ITEM_RECORD, create_packed_records
 from exactstream.assignment.steps import assign_step
 from exactstream.order.ownership import get_owner
-from exactstream.testing.verification.log_reader import Column
+from exactstream.testing.verification.entries import Entries, RunEntries, map_entries
+from exactstream.testing.verification.parallel import Workspace
 from exactstream.testing.verification.report import Violation, ViolationKind, create_violations
-from exactstream.testing.verification.runs import LoggedRun, LogSlice, iterate_slices
-
-_ENTRIES_PER_CHUNK = 1 << 22  # Bounds the memory.
-_STEP, _RANK = range(2)
+from exactstream.testing.verification.runs import LoggedRun
+from exactstream.testing.verification.stored_table import Column
 
 
-def check_assignment(run: LoggedRun) -> Iterator[Violation]:
+def check_assignment(run: LoggedRun, workspace: Workspace) -> Iterator[Violation]:
     """Repeat the assignment of each step that all ranks have logged."""
-    wrong_ranks = sorted(rank for rank in run.logs if _has_wrong_items(run, rank))
-    description = f"{run}: ranks with an item of a wrong split, or out of order"
-    yield from create_violations(ViolationKind.SPLIT_OWNER, description, wrong_ranks)
-    # Logs without slots come from releases in which no item moved.
-    if wrong_ranks or not any(len(log.entries.slots) for log in run.logs.values()):
-        return
-    steps, batches = run.steps[: run.complete_step_count], [g.batches for g in run.logs.values()]
+    check_entries = partial(_check_entries, _list_assigned_steps(run))
+    results = map_entries(check_entries, run.entries, run.step_range, workspace)
+    if wrong_ranks := sorted({rank for ranks, _ in results for rank in ranks}):
+        description = f"{run}: ranks with an item of a wrong split, or out of order"
+        yield from create_violations(ViolationKind.SPLIT_OWNER, description, wrong_ranks)
+    else:
+        description = f"{run}: steps that break the assignment of items to ranks"
+        wrong_steps = [step for _, steps in results for step in steps]
+        yield from create_violations(ViolationKind.ASSIGNMENT, description, wrong_steps)
+
+
+def _list_assigned_steps(run: LoggedRun) -> Column:
+    steps = run.steps[: run.complete_step_count]
+    if not run.entries.has_field("slots"):  # Such logs come from releases in which no item moved.
+        return steps[:0]
+    if run.settings.balance:
+        return steps
+    is_assigned = np.zeros(len(steps), bool)
+    minima = maxima = run.read_batch_column("row_count")[: len(steps)]
+    for log in run.logs.values():
+        row_counts = log.batches.read_column("row_count", 0, len(steps))
+        minima, maxima = np.minimum(minima, row_counts), np.maximum(maxima, row_counts)
+        is_assigned |= log.batches.read_column("is_assigned", 0, len(steps), bool)
+    return steps[is_assigned | (maxima - minima > 1)]
+
+
+def _check_entries(assigned_steps: Column, entries: Entries) -> tuple[list[int], list[int]]:
+    """Return the ranks whose own logs are wrong, or else the steps with a wrong assignment."""
+    run, ranks = entries.run, entries.list_ranks()
+    split_ids, slots = entries.read_column("split_ids"), entries.read_column("slots")
+    has_wrong_slot = slots % run.split_count != split_ids
     if not run.settings.balance:
-        counts = np.array([columns.row_count[: len(steps)] for columns in batches], np.int64)
-        is_assigned = np.any([columns.is_assigned[: len(steps)] for columns in batches], axis=0)
-        steps = steps[is_assigned | (np.ptp(counts, axis=0) > 1)]
-    wrong_steps = [int(e[0, _STEP]) for e in _iterate_steps(run, steps) if not _is_right(run, e)]
-    description = f"{run}: steps that break the assignment of items to ranks"
-    yield from create_violations(ViolationKind.ASSIGNMENT, description, wrong_steps)
+        has_wrong_slot |= slots < entries.read_previous_values("slots")
+    is_wrong = has_wrong_slot & entries.find_logged_values("slots")
+    may_move = entries.read_batch_column("is_assigned").astype(bool)
+    is_wrong |= ~may_move & (get_owner(split_ids, run.world_size) != ranks)
+    start, stop = assigned_steps.searchsorted([entries.steps.start, entries.steps.stop])
+    if is_wrong.any() or start == stop:
+        return np.unique(ranks[is_wrong]).tolist(), []
+    steps = entries.read_batch_column("step")
+    columns = [ranks, slots, *map(entries.read_column, ("fragment_indices", "token_counts"))]
+    order = np.lexsort((ranks, steps))
+    selected = assigned_steps[start:stop]
+    bounds = [steps[order].searchsorted(selected + shift).tolist() for shift in (0, 1)]
+    return [], [
+        step
+        for step, first, last in zip(selected.tolist(), *bounds, strict=True)
+        if first < last and not _is_right(run, [column[order[first:last]] for column in columns])
+    ]
 
 
-def _has_wrong_items(run: LoggedRun, rank: int) -> bool:
-    """Check what a rank's own log shows, also in steps that other ranks have not logged."""
-    log = run.logs[rank]
-    split_ids, slots = log.entries.split_ids.astype(np.int64), log.entries.slots.astype(np.int64)
-    may_move = log.batches.is_assigned.astype(bool).repeat(np.diff(log.entry_offsets))
-    if (get_owner(split_ids, run.world_size) != rank)[~may_move].any():
-        return True
-    is_in_order = run.settings.balance or (np.diff(slots) >= 0).all()
-    return bool(len(slots)) and not (is_in_order and (slots % run.split_count == split_ids).all())
-
-
-def _iterate_steps(run: LoggedRun, steps: Column) -> Iterator[Column]:
-    """Yield a matrix with the entries of each of `steps`, by rank and in the order of its batch."""
-    ranks = {id(log): rank for rank, log in run.logs.items()}
-    step_count = 1 + _ENTRIES_PER_CHUNK // run.settings.global_batch_size
-    for chunk_index in np.unique(steps // step_count).tolist():
-        chunk = steps[steps // step_count == chunk_index]
-        slices = iterate_slices(run, range(chunk[0], chunk[-1] + 1))
-        if parts := [_list_entries(part, ranks[id(part.log)], chunk) for part in slices]:
-            entries = np.concatenate(parts)
-            entries = entries[np.lexsort((entries[:, _RANK], entries[:, _STEP]))]
-            groups = np.split(entries, np.flatnonzero(np.diff(entries[:, _STEP])) + 1)
-            yield from filter(len, groups)
-
-
-def _list_entries(log_slice: LogSlice, rank: int, steps: Column) -> Column:
-    logged, entry_steps = log_slice.log.entries, log_slice.get_steps()
-    columns = map(
-        log_slice.get_entries, (logged.slots, logged.fragment_indices, logged.token_counts)
-    )
-    entries = np.stack([entry_steps, np.full(len(entry_steps), rank), *columns], 1, dtype=np.int64)
-    return entries[np.isin(entry_steps, steps)]
-
-
-def _is_right(run: LoggedRun, entries: Column) -> bool:
+def _is_right(run: RunEntries, columns: list[Column]) -> bool:
+    """`columns` have the entries of one step, by rank and in the order of each batch."""
     balance, sequence_length = run.settings.balance, run.settings.sequence_length
-    _, ranks, slots, fragment_indices, lengths = entries.T
+    ranks, slots, fragment_indices, lengths = columns
     is_item = (fragment_indices == 0) | bool(balance and balance.unit == "fragment")
     ranks = ranks[is_item]
     if balance and balance.has_row_cost:  # The logs lack the costs.

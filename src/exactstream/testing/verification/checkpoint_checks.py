@@ -108,20 +108,23 @@ def check_checkpoints(
 
 
 def _check_reports(run: LoggedRun, committed_steps: set[int]) -> Iterator[Violation]:
-    ready_ranks: defaultdict[int, set[int]] = defaultdict(set)
+    unready_ranks: defaultdict[int, set[int]] = defaultdict(set)
     refused_steps = set()
     for rank, log in run.logs.items():
-        for event in log.events:
+        ready_steps = set()
+        for event in log.iterate_checkpoint_events():
             match event:
                 case CheckpointRequested(is_deferred=False) | CheckpointReleased():
-                    ready_ranks[event.step].add(rank)
+                    ready_steps.add(event.step)
                 case CheckpointFinished(outcome="refused"):
                     refused_steps.add(event.step)
+        for step in committed_steps - ready_steps:
+            unready_ranks[step].add(rank)
     for step in sorted(committed_steps):
         yield from create_violations(
             ViolationKind.PARTIAL_CHECKPOINT,
             f"{run}: ranks that never reported the committed checkpoint of step {step}",
-            sorted(set(range(run.world_size)) - ready_ranks[step]),
+            sorted(unready_ranks[step].union(run.missing_ranks)),
         )
     yield from create_violations(
         ViolationKind.PARTIAL_CHECKPOINT,

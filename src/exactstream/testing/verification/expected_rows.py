@@ -2,11 +2,11 @@
 
 from array import array
 from bisect import insort
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import closing
 from dataclasses import dataclass, field, replace
 from functools import partial
-from itertools import islice
+from itertools import chain, islice, repeat, starmap
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -25,8 +25,8 @@ from exactstream.testing.verification.data_files import (
     iterate_file_rows,
     list_data_files,
 )
-from exactstream.testing.verification.log_reader import Column
-from exactstream.testing.verification.parallel import map_files
+from exactstream.testing.verification.parallel import Workspace
+from exactstream.testing.verification.stored_table import Column, StoredTable
 from exactstream.transform.failure_classifier import create_row_context
 from exactstream.transform.failures import FailureKind, classify_error, describe_remedy
 
@@ -75,22 +75,42 @@ class DataFiles:
             return {path.removeprefix(f"{store.location}/") for path in paths}
 
 
-class ExpectedRows(NamedTuple):
-    """One source. The last three columns are indexed by row ID.
+class RowColumns(NamedTuple):
+    """Consecutive rows of one source.
 
     A row's `unit_counts` entry is what one epoch delivers of it: 1, or its tokens when packing,
     and 0 for a bad row.
     """
 
-    paths: list[str]
-    file_offsets: Column
     stage_codes: Column
     digests: Column
     unit_counts: Column
 
 
+@dataclass(frozen=True, eq=False)
+class ExpectedRows:
+    """One source. Both tables are indexed by row ID.
+
+    Attributes:
+        results: The `RowColumns` before any subset or exclusion.
+        selection: Their `stage_codes` and `unit_counts` afterwards.
+    """
+
+    paths: list[str]
+    file_offsets: Column
+    results: StoredTable
+    selection: StoredTable
+
+    def read_rows(self, row_ids: range) -> RowColumns:
+        return RowColumns(
+            self.selection.read_column("stage_codes", row_ids.start, row_ids.stop, np.uint8),
+            self.results.read_column("digests", row_ids.start, row_ids.stop, np.uint32),
+            self.selection.read_column("unit_counts", row_ids.start, row_ids.stop, np.uint32),
+        )
+
+
 def read_expected_rows(
-    data: DataFiles, source: LoggedSource, settings: LoggedSettings, process_count: int
+    data: DataFiles, source: LoggedSource, settings: LoggedSettings, workspace: Workspace
 ) -> ExpectedRows:
     """Decode and transform every row of `data`."""
     with closing(open_store(data.location, data.storage_options)) as store:
@@ -113,41 +133,54 @@ def read_expected_rows(
     byte_count = sum(file.size for file in files)
     first_row_ids = [0] * len(files)
     if settings.transform_takes_context:  # It receives the row ID, which needs a counting pass.
-        row_counts = map_files(partial(_count_rows, data), files, byte_count, process_count)
+        row_counts = workspace.map_tasks(partial(_count_rows, data), files, byte_count)
         first_row_ids = np.cumsum([0, *row_counts[:-1]]).tolist()
-    read_columns = partial(_read_expected_columns, data, source, settings)
-    tasks = list(zip(files, first_row_ids, strict=True))
-    results = map_files(read_columns, tasks, byte_count, process_count)
-    file_offsets = np.cumsum([0, *(len(result[0]) for result in results)])
-    columns = (np.concatenate(parts) for parts in zip(*results, strict=True))
-    return ExpectedRows([file.name for file in files], file_offsets, *columns)
+    # The largest files start first, so that none of them prolongs the end.
+    tasks = sorted(zip(files, first_row_ids, strict=True), key=lambda task: -task[0].size)
+    store_rows = partial(_store_expected_rows, data, source, settings, workspace)
+    results = workspace.map_tasks(store_rows, tasks, byte_count)
+    tables = {file.name: table for (file, _), table in zip(tasks, results, strict=True)}
+    paths = [file.name for file in files]
+    table = StoredTable.concatenate(tables[path] for path in paths)
+    return ExpectedRows(paths, np.cumsum([0, *(len(tables[path]) for path in paths)]), table, table)
 
 
 def _count_rows(data: DataFiles, file: ObjectInfo) -> int:
-    return len(
-        _read_expected_columns(
-            data, LoggedSource(), LoggedSettings(global_batch_size=1), (file, 0)
-        )[0]
-    )
+    settings = LoggedSettings(global_batch_size=1)
+    return sum(1 for _ in _iterate_expected_rows(data, LoggedSource(), settings, file, 0))
 
 
-def _read_expected_columns(
-    data: DataFiles, source: LoggedSource, settings: LoggedSettings, task: tuple[ObjectInfo, int]
-) -> tuple[Column, Column, Column]:
-    file, first_row_id = task
-    results, unit_type = array("I"), np.uint32 if settings.sequence_length else np.uint8
+def _store_expected_rows(
+    data: DataFiles,
+    source: LoggedSource,
+    settings: LoggedSettings,
+    workspace: Workspace,
+    task: tuple[ObjectInfo, int],
+) -> StoredTable:
+    values, tables = chain.from_iterable(_iterate_expected_rows(data, source, settings, *task)), []
+    while chunk := array("I", islice(values, 3 * workspace.task_size)):
+        columns = RowColumns(*np.frombuffer(chunk, np.uint32).reshape(-1, 3).T)
+        tables.append(StoredTable.write_columns(workspace.directory, columns._asdict()))
+    return StoredTable.concatenate(tables)
+
+
+def _iterate_expected_rows(
+    data: DataFiles,
+    source: LoggedSource,
+    settings: LoggedSettings,
+    file: ObjectInfo,
+    first_row_id: int,
+) -> Iterator[tuple[int, int, int]]:
     if (count := data.indexed_row_counts.get(file.name)) is not None:
-        max_unit_counts = np.full(count, 2**31 if settings.sequence_length else 1, unit_type)
-        return np.full(count, UNREAD_ROW, np.uint8), np.zeros(count, np.uint32), max_unit_counts
+        yield from repeat((UNREAD_ROW, 0, 2**31 if settings.sequence_length else 1), count)
+        return
     with closing(open_store(data.location, data.storage_options)) as store:
         has_token_rows = find_named_format(store, file.name, data.token_files) in TOKEN_FORMATS
         builder = _ExpectedRowBuilder(source, settings, has_token_rows)
         columns = source.columns or data.copied_columns
         rows = iterate_file_rows(store, file, columns, data.token_files)
-        for row_id, row in enumerate(islice(rows, data.row_limits.get(file.name)), first_row_id):
-            results.extend(builder.build_row(row, row_id))
-    stage_codes, digests, unit_counts = np.frombuffer(results, np.uint32).reshape(-1, 3).T
-    return stage_codes.astype(np.uint8), digests.copy(), unit_counts.astype(unit_type)
+        rows = islice(rows, data.row_limits.get(file.name))
+        yield from starmap(builder.build_row, enumerate(rows, first_row_id))
 
 
 class _ExpectedRowBuilder:
@@ -160,7 +193,7 @@ class _ExpectedRowBuilder:
         self._settings = settings
         self._transform = import_transform(settings.transform) if settings.transform else None
 
-    def build_row(self, row: Row | None, row_id: int) -> tuple[int, int, int]:
+    def build_row(self, row_id: int, row: Row | None) -> tuple[int, int, int]:
         """Return the row's stage code, digest and unit count."""
         if row is None:
             return FAILED_STAGE_CODES["decode"], 0, 0

@@ -6,10 +6,8 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 from typing import NamedTuple
 
-import numpy as np
-
-from exactstream.testing.verification.log_reader import Column
 from exactstream.testing.verification.runs import LoggedRun
+from exactstream.testing.verification.stored_table import Column
 
 
 class StepSpan(NamedTuple):
@@ -18,10 +16,10 @@ class StepSpan(NamedTuple):
     run: LoggedRun
     steps: range
 
-    def select_batches(self, batch_column: Column) -> Column:
-        """Return the values for these steps of a batch column of the run's longest log."""
-        start, stop = np.searchsorted(self.run.steps, [self.steps.start, self.steps.stop])
-        return batch_column[start:stop]
+    def read_batch_column(self, name: str) -> Column:
+        """Return a scalar field of `BatchReceived` for the logged ones of these steps."""
+        start, stop = self.run.steps.searchsorted([self.steps.start, self.steps.stop]).tolist()
+        return self.run.longest_log.batches.read_column(name, start, stop)
 
 
 @dataclass
@@ -53,7 +51,7 @@ def build_lineage(run: LoggedRun, stop_step: int, all_runs: Sequence[LoggedRun])
     """Return the lineage of `run` before `stop_step`."""
     lineage = Lineage([], run.has_finished and stop_step >= run.stop_step)
     last_span = StepSpan(run, range(stop_step - 1, stop_step))
-    ends_epoch = last_span.select_batches(run.longest_log.batches.is_last_in_epoch).any()
+    ends_epoch = last_span.read_batch_column("is_last_in_epoch").any()
     if lineage.has_finished or ends_epoch:  # The run has then consumed the next skipped steps.
         for skipped in sorted(run.skipped_steps, key=lambda steps: steps.start):
             stop_step = skipped.stop if stop_step in skipped else stop_step
@@ -106,7 +104,7 @@ def _add_skipped_step(lineage: Lineage, origin: StepSpan, all_runs: Sequence[Log
 def _follows_last_epoch(span: StepSpan, run: LoggedRun) -> bool:
     """Return whether the data of `run` ends before `span`, whose run has more epochs."""
     epoch_count = None if run.settings.is_mixture else run.settings.sources[0].epoch_count
-    epochs = span.select_batches(span.run.longest_log.batches.epoch)
+    epochs = span.read_batch_column("epoch")
     return bool(epoch_count and epochs[0] >= epoch_count)
 
 

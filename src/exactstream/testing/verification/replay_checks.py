@@ -3,16 +3,18 @@
 import sys
 import zlib
 from collections.abc import Iterator, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
+from exactstream.testing.verification.entries import Entries, RunEntries, map_entries
 from exactstream.testing.verification.lineage import Lineage
-from exactstream.testing.verification.log_reader import Column
-from exactstream.testing.verification.runs import LoggedRun, LogSlice, iterate_slices
+from exactstream.testing.verification.parallel import BYTES_PER_VALUE, Workspace
+from exactstream.testing.verification.runs import LoggedRun
+from exactstream.testing.verification.stored_table import Column
 
 _HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
-_ENTRIES_PER_CHUNK = 1 << 23  # Bounds the memory of one comparison.
 
 
 class StepComparison(NamedTuple):
@@ -22,21 +24,36 @@ class StepComparison(NamedTuple):
     differing_steps: Column
 
 
-def compare_steps(first: LoggedRun, second: LoggedRun) -> StepComparison:
+def compare_steps(first: LoggedRun, second: LoggedRun, workspace: Workspace) -> StepComparison:
     """Compare each step that one run logged on every rank, and the other on at least one."""
     shorter, longer = sorted([first, second], key=lambda run: run.stop_step)
     steps = np.intersect1d(shorter.steps, longer.steps[: longer.complete_step_count])
     steps = steps[steps < _find_comparable_stop_step(first, second)]
-    with_digests = _get_digest_key(first) == _get_digest_key(second)
-    with_slots = _has_slots(first) and _has_slots(second)
-    chunk_count = 1 + len(steps) * first.settings.global_batch_size // _ENTRIES_PER_CHUNK
+    fields = ["digests"] * (_get_digest_key(first) == _get_digest_key(second))
+    if first.entries.has_field("slots") and second.entries.has_field("slots"):
+        fields += ["slots", "fragment_indices"]
     differing = [steps[_get_step_sizes(shorter, steps) != _get_step_sizes(longer, steps)]]
-    for chunk in np.array_split(steps, chunk_count):
-        hashes, entry_steps = _hash_steps(shorter, chunk, with_digests, with_slots)
-        complete_hashes = np.sort(_hash_steps(longer, chunk, with_digests, with_slots)[0])
-        if not np.array_equal(np.sort(hashes), complete_hashes):
-            differing.append(entry_steps[~np.isin(hashes, complete_hashes, assume_unique=True)])
+    if len(steps):
+        compare = partial(_find_differing_steps, shorter.entries, steps, fields)
+        differing += map_entries(compare, longer.entries, range(steps[0], steps[-1] + 1), workspace)
     return StepComparison(steps, np.unique(np.concatenate(differing)))
+
+
+def _find_differing_steps(
+    shorter_run: RunEntries, steps: Column, fields: list[str], complete_entries: Entries
+) -> Column:
+    """The hashes omit the rank, so runs with different world sizes give equal ones."""
+
+    def hash_steps(entries: Entries) -> tuple[Column, Column]:
+        is_selected = np.isin(entry_steps := entries.read_batch_column("step"), steps)
+        hashes = _mix_hashes(_hash_entries(entries, fields), entry_steps)
+        return hashes[is_selected], entry_steps[is_selected]
+
+    hashes, entry_steps = hash_steps(Entries(shorter_run, complete_entries.steps))
+    complete_hashes = np.sort(hash_steps(complete_entries)[0])
+    if np.array_equal(np.sort(hashes), complete_hashes):
+        return entry_steps[:0]
+    return np.unique(entry_steps[~np.isin(hashes, complete_hashes, assume_unique=True)])
 
 
 def iterate_overlapping_runs(run: LoggedRun, others: Sequence[LoggedRun]) -> Iterator[LoggedRun]:
@@ -57,18 +74,16 @@ def _find_comparable_stop_step(first: LoggedRun, second: LoggedRun) -> int:
     return min(first.first_partial_step, second.first_partial_step)
 
 
-def _has_slots(run: LoggedRun) -> bool:
-    return any(len(log.entries.slots) for log in run.logs.values())
-
-
 def _get_digest_key(run: LoggedRun) -> object:
     """A reference job may have other transforms, and any run `--no-digests`."""
     logs, settings = run.logs.values(), run.settings
-    has_digests = all(len(log.entries.digests) == len(log.entries.row_ids) for log in logs)
+    has_digests = all(log.has_entry_field("digests") for log in logs if len(log.entries))
     return has_digests, {s.name: s.transform or settings.transform for s in settings.sources}
 
 
-def compare_split_sequences(first: Lineage, second: Lineage) -> list[int] | None:
+def compare_split_sequences(
+    first: Lineage, second: Lineage, workspace: Workspace
+) -> list[int] | None:
     """Return the splits whose row sequences differ, whatever the batch sizes.
 
     Returns None if the sequences need not agree: mixing, skipping and `drop_last` change them,
@@ -88,16 +103,19 @@ def compare_split_sequences(first: Lineage, second: Lineage) -> list[int] | None
         if has_skips or any((s.is_mixture and not has_same_mix) or s.drop_last for s in settings):
             return None
     has_one_count = len({run.fractional_epoch_count for run in runs}) == 1
-    first_sequences, second_sequences = (
-        _hash_splits(lineage, sys.maxsize if has_one_count else lineage.last_run.first_partial_step)
+    sequences = [
+        _SplitSequences(
+            lineage,
+            sys.maxsize if has_one_count else lineage.last_run.first_partial_step,
+            max(run.split_count for run in runs),
+            workspace,
+        )
         for lineage in (first, second)
-    )
-    return [
-        split_id
-        for split_id, sequence in first_sequences.items()
-        if (other := second_sequences.get(split_id)) is not None
-        and not np.array_equal(sequence[: len(other)], other[: len(sequence)])
     ]
+    lengths = np.minimum(*(sequence.lengths for sequence in sequences))
+    first_hashes, second_hashes = (sequence.hash_prefixes(lengths) for sequence in sequences)
+    differing_ids: list[int] = np.flatnonzero(first_hashes != second_hashes).tolist()
+    return differing_ids
 
 
 def _describe_mix(run: LoggedRun) -> object:
@@ -108,58 +126,70 @@ def _describe_mix(run: LoggedRun) -> object:
 
 def _get_step_sizes(run: LoggedRun, steps: Column) -> Column:
     indices = np.searchsorted(run.steps, steps)
-    return run.longest_log.batches.count_slots().take(indices, mode="clip")
+    return run.count_slots().take(indices, mode="clip")
 
 
-def _hash_steps(
-    run: LoggedRun, steps: Column, with_digests: bool, with_slots: bool
-) -> tuple[Column, Column]:
-    """Return a hash and the step of each entry in `steps`.
+class _SplitSequences:
+    """The entries of each split in a lineage's steps before `stop_step`."""
 
-    The hash covers the step and the entry's slot. It omits the rank, so runs with different world
-    sizes give equal hashes.
-    """
-    hashes, entry_steps = [np.empty(0, np.uint64)], [np.empty(0, np.int64)]
-    for log_slice in iterate_slices(
-        run, range(steps[0], steps[-1] + 1) if len(steps) else range(0)
-    ):
-        slice_steps = log_slice.get_steps().astype(np.int64)
-        is_selected, logged = np.isin(slice_steps, steps), log_slice.log.entries
-        columns = [logged.digests] * with_digests + [
-            logged.slots,
-            logged.fragment_indices,
-        ] * with_slots
-        slice_hashes = _hash_entries(log_slice, slice_steps, *map(log_slice.get_entries, columns))
-        hashes.append(slice_hashes[is_selected])
-        entry_steps.append(slice_steps[is_selected])
-    return np.concatenate(hashes), np.concatenate(entry_steps)
+    def __init__(
+        self, lineage: Lineage, stop_step: int, split_count: int, workspace: Workspace
+    ) -> None:
+        self._workspace = workspace
+        self._spans = []
+        self.lengths = np.zeros(split_count, np.int64)
+        for run, steps in lineage.spans:
+            compared_steps = range(steps.start, max(steps.start, min(steps.stop, stop_step)))
+            count_entries, tasks = partial(_count_split_entries, split_count), []
+            for part, counts in map_entries(count_entries, run.entries, compared_steps, workspace):
+                tasks.append((part, self.lengths))
+                self.lengths = self.lengths + counts
+            self._spans.append((run.entries, compared_steps, tasks))
 
-
-def _hash_splits(lineage: Lineage, stop_step: int) -> dict[int, Column]:
-    spans = ((run, range(steps.start, min(steps.stop, stop_step))) for run, steps in lineage.spans)
-    slices = [log_slice for span in spans for log_slice in iterate_slices(*span)]
-    if not slices:
-        return {}
-    hashes = np.concatenate([_hash_entries(log_slice) for log_slice in slices])
-    fragment_indices, slots, split_ids = (
-        np.concatenate([s.get_entries(getattr(s.log.entries, name)) for s in slices])
-        for name in ("fragment_indices", "slots", "split_ids")
-    )
-    steps = np.concatenate([log_slice.get_steps() for log_slice in slices])
-    order = np.lexsort((fragment_indices, slots, steps, split_ids))
-    unique_ids, starts = np.unique(split_ids[order], return_index=True)
-    return dict(zip(unique_ids.tolist(), np.split(hashes[order], starts[1:]), strict=True))
+    def hash_prefixes(self, lengths: Column) -> Column:
+        """Return a hash of the first `lengths` entries of each split."""
+        total = np.zeros(len(lengths), np.uint64)
+        for run, steps, tasks in self._spans:
+            hash_part = partial(_hash_split_entries, run, lengths)
+            byte_count = run.count_entries(steps) * BYTES_PER_VALUE
+            total = sum(self._workspace.map_tasks(hash_part, tasks, byte_count), total)
+        return total
 
 
-def _hash_entries(log_slice: LogSlice, *extra_columns: Column) -> Column:
-    entries, sources = log_slice.log.entries, log_slice.run.settings.sources
-    name_hashes = np.array([zlib.crc32(source.name.encode()) for source in sources])
-    hashes = name_hashes.take(log_slice.get_entries(entries.source_ids), mode="clip")
-    hashes = hashes.astype(np.uint64)
-    logged = (entries.row_ids, entries.split_ids, entries.token_offsets, entries.token_counts)
-    columns = [log_slice.get_entries(column) for column in logged if len(column)]
-    for column in (*columns, log_slice.get_source_epochs(), *extra_columns):
+def _count_split_entries(split_count: int, entries: Entries) -> tuple[range, Column]:
+    split_ids = entries.read_column("split_ids") % split_count
+    return entries.steps, np.bincount(split_ids, minlength=split_count)
+
+
+def _hash_split_entries(run: RunEntries, lengths: Column, task: tuple[range, Column]) -> Column:
+    """Sum each split's hashes of an entry and its position. `task` has the first positions."""
+    entries, first_positions = Entries(run, task[0]), task[1]
+    split_ids = entries.read_column("split_ids") % len(lengths)
+    keys = map(entries.read_column, ("fragment_indices", "slots"))
+    order = np.lexsort((*keys, entries.read_batch_column("step"), split_ids))
+    split_ids = split_ids[order]
+    first_indices = split_ids.searchsorted(np.arange(len(lengths)))
+    positions = np.arange(len(order)) + (first_positions - first_indices)[split_ids]
+    hashes = _mix_hashes(_hash_entries(entries)[order], positions)
+    is_compared = positions < lengths[split_ids]
+    sums = np.zeros(len(lengths), np.uint64)
+    np.add.at(sums, split_ids[is_compared], hashes[is_compared])
+    return sums
+
+
+def _hash_entries(entries: Entries, extra_fields: Sequence[str] = ()) -> Column:
+    names = [source.name.encode() for source in entries.run.settings.sources]
+    name_hashes = np.array(list(map(zlib.crc32, names)), np.uint64)
+    hashes = name_hashes.take(entries.read_column("source_ids"), mode="clip")
+    for name in ("row_ids", "split_ids", "token_offsets", "token_counts", *extra_fields):
+        hashes = _mix_hashes(hashes, entries.read_column(name))
+    return _mix_hashes(hashes, entries.read_source_epochs())
+
+
+def _mix_hashes(hashes: Column, values: Column) -> Column:
+    """Overwrite `hashes`. The result is nonlinear in `values`, so that sums detect a swap."""
+    for summand in (np.uint64(1), values.view(np.uint64), np.uint64(0)):
+        hashes += summand
         hashes *= _HASH_MULTIPLIER
-        hashes ^= hashes >> np.uint64(29)
-        hashes += column.astype(np.uint64)
+        hashes ^= hashes >> np.uint64(32)
     return hashes

@@ -3,11 +3,11 @@
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from enum import StrEnum, auto
-from typing import Any
+from typing import Any, NamedTuple
 
 from numpy.typing import NDArray
 
-_MAX_EXAMPLE_COUNT = 5
+MAX_EXAMPLE_COUNT = 5
 
 
 class ViolationKind(StrEnum):
@@ -132,15 +132,27 @@ class VerificationReport:
     omitted_checks: list[str] = field(default_factory=list)
 
 
-def format_examples(values: Sequence[object] | NDArray[Any]) -> str:
-    """List the first few `values`, and count the others."""
-    text = ", ".join(map(str, values[:_MAX_EXAMPLE_COUNT]))
-    omitted_count = len(values) - _MAX_EXAMPLE_COUNT
-    return f"{text} and {omitted_count:,} more" if omitted_count > 0 else text
+class Examples(NamedTuple):
+    """The number of some values, and the first few of them."""
+
+    value_count: int = 0
+    first_values: tuple[object, ...] = ()
+
+    @classmethod
+    def from_values(cls, values: Sequence[object] | NDArray[Any]) -> "Examples":
+        return cls(len(values), tuple(values[:MAX_EXAMPLE_COUNT]))
+
+    def add_examples(self, other: "Examples") -> "Examples":
+        values = (self.first_values + other.first_values)[:MAX_EXAMPLE_COUNT]
+        return Examples(self.value_count + other.value_count, values)
 
 
 def create_violations(
-    kind: ViolationKind, description: str, values: Sequence[object] | NDArray[Any]
+    kind: ViolationKind, description: str, values: Sequence[object] | NDArray[Any] | Examples
 ) -> list[Violation]:
-    """Return one violation that lists `values`, or none if there are none."""
-    return [Violation(kind, f"{description}: {format_examples(values)}")] if len(values) else []
+    """Return one violation that lists the first few `values`, or none if there are none."""
+    count, first_values = values if isinstance(values, Examples) else Examples.from_values(values)
+    text = ", ".join(map(str, first_values))
+    if count > len(first_values):
+        text += f" and {count - len(first_values):,} more"
+    return [Violation(kind, f"{description}: {text}")] if count else []

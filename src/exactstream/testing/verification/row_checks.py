@@ -2,28 +2,40 @@
 
 import math
 import sys
-from collections.abc import Iterator
+import tempfile
+from collections.abc import Iterable, Iterator, Mapping
 from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 
-from exactstream.errors import DataError
-from exactstream.testing.events import LoggedSource, RowsDropped
-from exactstream.testing.verification.delivery_counter import DeliveryCounter
+from exactstream.testing.events import RowsDropped
+from exactstream.testing.verification import missing_rows
+from exactstream.testing.verification.delivery_counter import DeliveryCounter, count_epochs
+from exactstream.testing.verification.entry_buckets import compute_bucket_size, sort_entries
 from exactstream.testing.verification.lineage import Lineage, StepSpan
-from exactstream.testing.verification.log_reader import Column
+from exactstream.testing.verification.parallel import Workspace
 from exactstream.testing.verification.report import Violation, ViolationKind, create_violations
+from exactstream.testing.verification.row_counter import CountedEntries, EpochInputs
 from exactstream.testing.verification.row_variants import RowVariants
-from exactstream.testing.verification.runs import LogSlice, iterate_slices
+from exactstream.testing.verification.runs import LoggedRun
+from exactstream.testing.verification.stored_table import Column
 
 
 def check_lineage(
-    lineage: Lineage, expected_rows: RowVariants
+    lineage: Lineage,
+    expected_rows: RowVariants,
+    listed_row_ids: Mapping[tuple[str, int], Column],
+    workspace: Workspace,
 ) -> tuple[list[Violation], list[DeliveryCounter]]:
-    """Return the violations in `lineage`, and the counters of each source's epochs."""
-    checker = _LineageChecker(lineage, expected_rows)
-    violations = list(checker.check_rows())
+    """Return the violations in `lineage`, and the counters of each source's epochs.
+
+    `listed_row_ids` has the ascending IDs in the bad-row list, by source name and epoch.
+    """
+    with tempfile.TemporaryDirectory(dir=workspace.directory) as directory:
+        workspace = workspace._replace(directory=directory)
+        checker = _LineageChecker(lineage, expected_rows, listed_row_ids, workspace)
+        violations = list(checker.check_rows())
     return violations, [checker.counters[key] for key in sorted(checker.counters)]
 
 
@@ -39,29 +51,34 @@ class _DropReport(NamedTuple):
 
 
 class _LineageChecker:
-    def __init__(self, lineage: Lineage, expected_rows: RowVariants) -> None:
+    def __init__(
+        self,
+        lineage: Lineage,
+        expected_rows: RowVariants,
+        listed_row_ids: Mapping[tuple[str, int], Column],
+        workspace: Workspace,
+    ) -> None:
         self.counters: dict[tuple[str, int], DeliveryCounter] = {}
         self._lineage = lineage
         self._expected_rows = expected_rows
+        self._listed_row_ids = listed_row_ids
+        self._workspace = workspace
         self._drop_reports: list[_DropReport] = []
+        self._counted_epochs: set[DeliveryCounter] = set()
 
     def check_rows(self) -> Iterator[Violation]:
+        self._add_entries()
         for span in self._lineage.spans:
-            self._add_rows(span, is_skipped=False)
             self._add_dropped_rows(span)
             self._finish_epochs(span, is_skipped=False)
         for span in self._lineage.skipped_spans:
-            self._add_rows(span, is_skipped=True)
             self._finish_epochs(span, is_skipped=True)
-        for span in self._lineage.moved_spans:
-            self._add_rows(span, is_skipped=True, is_moved=True)
         if self._lineage.has_finished:
             yield from self._finish_last_epochs()
         for (name, epoch), counter in list(self.counters.items()):
             if epoch > 0 and (counter.last_step >= 0 or counter.summary.is_finished):
                 self._get_counter(name, epoch - 1).summary.is_finished = True
-        for counter in self.counters.values():
-            self._set_variants(counter)
+        self._count_epochs(self.counters.values())
         counters = [self.counters[key] for key in sorted(self.counters)]
         for counter in counters:
             yield from counter.check_delivered_rows()
@@ -81,12 +98,31 @@ class _LineageChecker:
 
     def _get_counter(self, source_name: str, epoch: int) -> DeliveryCounter:
         if (source_name, epoch) not in self.counters:
-            expected = self._expected_rows.list_variants(source_name)
-            self.counters[source_name, epoch] = DeliveryCounter(source_name, epoch, expected)
+            self.counters[source_name, epoch] = DeliveryCounter(source_name, epoch)
         return self.counters[source_name, epoch]
 
-    def _set_variants(self, counter: DeliveryCounter) -> None:
-        """Select the runs from the previous epoch's last step to the next epoch's first."""
+    def _count_epochs(self, counters: Iterable[DeliveryCounter]) -> None:
+        inputs, epoch_counts = {}, {}
+        for counter in (c for c in counters if c not in self._counted_epochs):
+            name, epoch = counter.summary.source, counter.summary.epoch
+            runs, epoch_counts[counter] = self._select_runs(counter)
+            default_rows = self._expected_rows.list_variants(name)[-1]
+            inputs[counter] = EpochInputs(
+                counter.entries,
+                default_rows,
+                self._expected_rows.list_variants(name, runs),
+                compute_bucket_size(len(default_rows.results), self._workspace),
+                self._list_dropped_rows(counter),
+                self._listed_row_ids.get((name, epoch), np.empty(0, np.int64)),
+            )
+        count_epochs(inputs, self._workspace)
+        self._counted_epochs.update(inputs)
+        for counter, epoch_count in epoch_counts.items():
+            counter.update_summary(epoch_count)
+
+    def _select_runs(self, counter: DeliveryCounter) -> tuple[list[LoggedRun], float | None]:
+        """Return the runs from the previous epoch's last step to the next epoch's first, and the
+        `epoch_count` that applies."""
         name, epoch = counter.summary.source, counter.summary.epoch
         previous, following = (self.counters.get((name, epoch + shift)) for shift in (-1, 1))
         epoch_counts = {
@@ -100,37 +136,36 @@ class _LineageChecker:
         start_step = (previous.stop_step if previous else None) or -1
         stop_step = counter.stop_step or sys.maxsize
         runs = [run for run, s in epoch_counts if s.stop > start_step and s.start < stop_step]
-        variants = self._expected_rows.list_variants(name, runs or [s.run for s in epoch_counts])
         # An epoch that has started can only become longer.
         counts = [n for span, n in epoch_counts.items() if span.steps.stop > counter.first_step]
         counts = counts or list(epoch_counts.values())[-1:]
-        counter.set_variants(variants, max(counts, key=lambda n: n or math.inf, default=None))
+        epoch_count = max(counts, key=lambda n: n or math.inf, default=None)
+        return runs or [span.run for span in epoch_counts], epoch_count
 
-    def _add_rows(self, span: StepSpan, *, is_skipped: bool, is_moved: bool = False) -> None:
-        for log_slice in iterate_slices(*span):
-            for counter, selection in self._group_entries(log_slice):
-                steps = log_slice.get_steps()[selection]
-                if not is_moved:
-                    counter.add_steps(steps)
-                elif span.run.epoch_counts != self._lineage.last_run.epoch_counts:
-                    row_ids = log_slice.get_entries(log_slice.log.entries.row_ids)[selection]
-                    counter.foreign_row_ids.update(row_ids.tolist())
-                row_count = counter.add_entries(
-                    log_slice,
-                    selection,
-                    self._expected_rows.get_rows(span.run, counter.summary.source),
-                    is_skipped=is_skipped,
-                )
-                if is_skipped:
-                    counter.summary.skipped_row_count += row_count
-                else:
-                    counter.summary.delivered_row_count += row_count
+    def _add_entries(self) -> None:
+        lineage = self._lineage
+        spans = [*lineage.spans, *lineage.skipped_spans, *lineage.moved_spans]
+        row_counts = self._expected_rows.get_row_counts()
+        entries = [(run.entries, steps) for run, steps in spans]
+        for group in sort_entries(entries, row_counts, self._workspace):
+            run = spans[group.span_index].run
+            is_moved = group.span_index >= len(spans) - len(lineage.moved_spans)
+            counted_entries = CountedEntries(
+                group,
+                self._expected_rows.get_rows(run, group.source_name),
+                is_packed=run.settings.sequence_length is not None,
+                is_reseeded=run.settings.transform_takes_context and group.epoch > 0,
+                is_skipped=group.span_index >= len(lineage.spans),
+                is_foreign=is_moved and run.epoch_counts != lineage.last_run.epoch_counts,
+            )
+            counter = self._get_counter(group.source_name, group.epoch)
+            counter.add_entries(counted_entries, is_moved=is_moved)
 
     def _finish_epochs(self, span: StepSpan, *, is_skipped: bool) -> None:
-        settings, batches = span.run.settings, span.run.longest_log.batches
+        settings = span.run.settings
         if not settings.is_mixture:
-            is_last = span.select_batches(batches.is_last_in_epoch).astype(bool)
-            epochs, steps = (span.select_batches(c)[is_last] for c in (batches.epoch, batches.step))
+            is_last = span.read_batch_column("is_last_in_epoch").astype(bool)
+            epochs, steps = (span.read_batch_column(name)[is_last] for name in ("epoch", "step"))
             for epoch, step in zip(epochs.tolist(), steps.tolist(), strict=True):
                 if self._is_extended(span, epoch):
                     continue
@@ -148,20 +183,6 @@ class _LineageChecker:
             if steps.start >= span.steps.stop
             for later in run.settings.sources
         )
-
-    def _group_entries(
-        self, log_slice: LogSlice
-    ) -> Iterator[tuple[DeliveryCounter, Column | slice]]:
-        sources = log_slice.run.settings.sources
-        source_ids = log_slice.get_entries(log_slice.log.entries.source_ids)
-        if not 0 <= source_ids.min() <= source_ids.max() < len(sources):
-            raise DataError(f"worker log {log_slice.log.path} has a source ID out of range")
-        keys = log_slice.get_source_epochs().astype(np.int64) * len(sources) + source_ids
-        is_uniform = keys.min() == keys.max()
-        for key in (keys[:1] if is_uniform else np.unique(keys)).tolist():
-            epoch, source_id = divmod(key, len(sources))
-            counter = self._get_counter(sources[source_id].name, epoch)
-            yield counter, slice(None) if is_uniform else keys == key
 
     def _add_dropped_rows(self, span: StepSpan) -> None:
         settings = span.run.settings
@@ -186,29 +207,31 @@ class _LineageChecker:
             if all(map(s.get_weight, (*last_steps, last_steps.stop)))
             or any(weight for step, weight in s.weight_changes if step >= last_steps.stop)
         ]
-        if ending_sources := [s for s in sources if s.ends_job and s.epoch_count]:
-            last_counters = {source: self._get_last_counter(source) for source in ending_sources}
-            sources = [min(last_counters, key=lambda s: len(last_counters[s].find_missing_rows()))]
+        sources = [s for s in sources if s.ends_job and s.epoch_count] or sources
+        counters = []
         for source in sources:
             if source.epoch_count is None:
                 yield Violation(ViolationKind.GAP, f"the endless source {source.name!r} ended")
             else:
-                self._get_last_counter(source).summary.is_finished = True
+                counters.append(self._get_counter(source.name, math.ceil(source.epoch_count) - 1))
+        if len(counters) > 1 and any(s.ends_job and s.epoch_count for s in sources):
+            self._count_epochs(counters)
+            counters = [min(counters, key=lambda c: missing_rows.count_rows(c.find_missing_rows()))]
+        for counter in counters:
+            counter.summary.is_finished = True
 
-    def _get_last_counter(self, source: LoggedSource) -> DeliveryCounter:
-        counter = self._get_counter(source.name, math.ceil(source.epoch_count or 1) - 1)
-        self._set_variants(counter)
-        return counter
+    def _list_dropped_rows(self, counter: DeliveryCounter) -> Column:
+        reports = (r for r in self._drop_reports if self._can_have_dropped(r, counter))
+        return np.unique(np.array([i for report in reports for i in report.row_ids], np.int64))
 
     def _check_gaps(self, finished_counters: list[DeliveryCounter]) -> Iterator[Violation]:
-        missing = {}
-        for counter in finished_counters:
-            reports = (r for r in self._drop_reports if self._can_have_dropped(r, counter))
-            dropped = [row_id for report in reports for row_id in report.row_ids]
-            missing[counter] = counter.find_missing_rows(
-                dropped, has_foreign_ids=self._lineage.last_run.settings.is_mixture
+        missing = {
+            counter: counter.find_missing_rows(
+                self._list_dropped_rows(counter),
+                has_foreign_ids=self._lineage.last_run.settings.is_mixture,
             )
-            counter.filtered_row_ids = np.setdiff1d(counter.filtered_row_ids, dropped)
+            for counter in finished_counters
+        }
         excess_counts = {
             report.epoch: excess_count
             for report in self._drop_reports
@@ -218,8 +241,9 @@ class _LineageChecker:
         run = self._lineage.last_run
         divided_count = run.split_count * len(run.skipped_steps)  # Rows in which a skip ends.
         unit_count = sum(
-            counter.count_missing_units(ids) - counter.count_droppable_units(ids, divided_count)
-            for counter, ids in missing.items()
+            missing_rows.count_missing_units(rows)
+            - missing_rows.count_droppable_units(rows, divided_count)
+            for rows in missing.values()
         )
         # In a mixture, a skipped row can have the ID of another source's dropped row.
         unit_count += sum(excess_counts.values())
@@ -227,17 +251,19 @@ class _LineageChecker:
         if unit_count > skipped_count:
             description = "epochs that dropped more than drop_last allows"
             yield from create_violations(ViolationKind.GAP, description, list(excess_counts))
-        for counter, row_ids in missing.items():
+        for counter, rows in missing.items():
+            row_count = missing_rows.count_rows(rows)
             if unit_count <= skipped_count:
-                counter.summary.skipped_row_count += len(row_ids)
-                counter.unlogged_row_ids = row_ids
+                counter.summary.skipped_row_count += row_count
+                counter.unlogged_rows = rows
                 # The other skipped rows may be in a partial epoch, in place of bad ones.
                 bad_row_count = counter.summary.min_bad_row_count - (skipped_count - unit_count)
-                counter.summary.min_bad_row_count = max(0, bad_row_count - len(row_ids))
+                counter.summary.min_bad_row_count = max(0, bad_row_count - row_count)
             else:
-                counter.summary.missing_row_count = len(row_ids)
+                counter.summary.missing_row_count = row_count
+                description, examples = "rows not delivered", missing_rows.list_examples(rows)
                 yield from create_violations(
-                    ViolationKind.GAP, f"{counter}: rows not delivered", row_ids
+                    ViolationKind.GAP, f"{counter}: {description}", examples
                 )
 
     def _can_have_dropped(self, report: _DropReport, counter: DeliveryCounter) -> bool:
@@ -248,10 +274,10 @@ class _LineageChecker:
     ) -> int:
         """Return how many units the removed rows lacked."""
         unit_count = 0
-        for counter, row_ids in missing.items():
+        for counter, rows in missing.items():
             if self._can_have_dropped(report, counter):
-                is_dropped = np.isin(row_ids, report.row_ids)
-                unit_count += counter.count_missing_units(row_ids[is_dropped])
+                is_dropped = np.isin(rows["row_id"], report.row_ids)
+                unit_count += missing_rows.count_missing_units(rows[is_dropped])
                 counter.summary.dropped_row_count += int(is_dropped.sum())
-                missing[counter] = row_ids[~is_dropped]
+                missing[counter] = rows[~is_dropped]
         return unit_count

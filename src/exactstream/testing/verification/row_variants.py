@@ -3,7 +3,8 @@
 from collections.abc import Mapping, Sequence
 from contextlib import closing
 from dataclasses import replace
-from functools import cache
+from functools import cache, partial
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -16,6 +17,7 @@ from exactstream.index import IndexedFile
 from exactstream.index.file_table import decode_file_table
 from exactstream.index.row_id_lists import find_listed_rows
 from exactstream.index.subsets import select_subset
+from exactstream.order.row_ranges import RowRanges
 from exactstream.order.state import WHOLE_SUBSET
 from exactstream.storage import Location, StorageOptions, open_store
 from exactstream.testing.events import LoggedSettings, LoggedSource
@@ -26,7 +28,9 @@ from exactstream.testing.verification.expected_rows import (
     ExpectedRows,
     read_expected_rows,
 )
+from exactstream.testing.verification.parallel import BYTES_PER_VALUE, Workspace
 from exactstream.testing.verification.runs import LoggedExclusions, LoggedRun
+from exactstream.testing.verification.stored_table import StoredTable
 
 
 class RowVariants:
@@ -42,7 +46,7 @@ class RowVariants:
         runs: Sequence[LoggedRun],
         data: Mapping[str, DataFiles],
         function_names: Sequence[str | None],
-        process_count: int,
+        workspace: Workspace,
         bad_row_errors: Sequence[str] = (),
     ) -> None:
         names = {source.name for run in runs for source in run.settings.sources}
@@ -53,7 +57,7 @@ class RowVariants:
             )
         self._data = {name: _add_excluded_paths(data, name, runs) for name in names}
         self._function_names = {None, *function_names}
-        self._process_count = process_count
+        self._workspace = workspace
         logged_errors = (name for run in runs for name in run.settings.bad_row_errors)
         self._bad_row_errors = (*bad_row_errors, *logged_errors)
         # The loader requires equal results from all runs with one transform_version.
@@ -78,6 +82,9 @@ class RowVariants:
     def get_rows(self, run: LoggedRun, source_name: str) -> ExpectedRows:
         return self._rows[run, source_name]
 
+    def get_row_counts(self) -> dict[str, int]:
+        return {name: len(rows.results) for (_, name), rows in self._rows.items()}
+
     def list_variants(self, source_name: str, runs: Sequence[LoggedRun] = ()) -> list[ExpectedRows]:
         """Return a source's distinct rows in `runs`, or else in all runs."""
         variants = {
@@ -96,7 +103,7 @@ class RowVariants:
                     f"{option} once for each function that the runs had"
                 )
         settings = msgspec.structs.replace(settings, bad_row_errors=self._bad_row_errors)
-        return read_expected_rows(self._data[source.name], source, settings, self._process_count)
+        return read_expected_rows(self._data[source.name], source, settings, self._workspace)
 
     def _select_rows(
         self,
@@ -107,15 +114,14 @@ class RowVariants:
         rows, data = self._read_rows_once(settings), self._data[settings.sources[0].name]
         if subset == WHOLE_SUBSET and not any(exclusions):
             return rows
-        codes, offsets = rows.stage_codes.copy(), rows.file_offsets
-        row_ids = np.arange(len(codes))
-        paths = data.convert_paths(exclusions.paths)
-        codes[np.repeat([path in paths for path in rows.paths], np.diff(offsets))] = EXCLUDED_ROW
-        codes[np.isin(row_ids, list(exclusions.row_ids))] = EXCLUDED_ROW
-        for logged_location, checksum in exclusions.compiled_lists:
-            location = self._list_locations.get(checksum or "", logged_location)
-            with closing(open_store(location, data.storage_options)) as store:
-                codes[find_listed_rows(store, checksum, row_ids)] = EXCLUDED_ROW
+        offsets, paths = rows.file_offsets, data.convert_paths(exclusions.paths)
+        is_excluded = np.array([path in paths for path in rows.paths], bool)
+        row_ids = np.array(sorted(exclusions.row_ids), np.int64)
+        excluded_files = RowRanges(offsets[:-1][is_excluded], offsets[1:][is_excluded])
+        lists = [
+            (self._list_locations.get(checksum or "", logged_location), checksum)
+            for logged_location, checksum in exclusions.compiled_lists
+        ]
         counts = np.diff(offsets).tolist()
         files = [
             IndexedFile(
@@ -128,9 +134,39 @@ class RowVariants:
             )
             for path, n in zip(rows.paths, counts, strict=True)
         ]
-        codes[~select_subset(files, subset).contains_rows(row_ids)] = OUTSIDE_SUBSET
-        unit_counts = rows.unit_counts * (codes == rows.stage_codes)
-        return rows._replace(stage_codes=codes, unit_counts=unit_counts)
+        excluded_rows = RowRanges.from_union([excluded_files, RowRanges(row_ids, row_ids + 1)])
+        selection = _Selection(select_subset(files, subset), excluded_rows, lists)
+        workspace, row_count = self._workspace, len(rows.results)
+        tables = workspace.map_tasks(
+            partial(_store_selection, rows, selection, data.storage_options, workspace.directory),
+            workspace.divide_rows(row_count),
+            row_count * BYTES_PER_VALUE,
+        )
+        return replace(rows, selection=StoredTable.concatenate(tables))
+
+
+class _Selection(NamedTuple):
+    subset_rows: RowRanges
+    excluded_rows: RowRanges
+    compiled_lists: list[tuple[str, str | None]]
+
+
+def _store_selection(
+    rows: ExpectedRows,
+    selection: _Selection,
+    options: StorageOptions | None,
+    directory: str,
+    row_range: range,
+) -> StoredTable:
+    columns, row_ids = rows.read_rows(row_range), np.arange(row_range.start, row_range.stop)
+    codes = columns.stage_codes.copy()
+    codes[selection.excluded_rows.contains_rows(row_ids)] = EXCLUDED_ROW
+    for location, checksum in selection.compiled_lists:
+        with closing(open_store(location, options)) as store:
+            codes[find_listed_rows(store, checksum, row_ids)] = EXCLUDED_ROW
+    codes[~selection.subset_rows.contains_rows(row_ids)] = OUTSIDE_SUBSET
+    unit_counts = columns.unit_counts * (codes == columns.stage_codes)
+    return StoredTable.write_columns(directory, {"stage_codes": codes, "unit_counts": unit_counts})
 
 
 def read_indexed_files(

@@ -145,7 +145,7 @@ class _RunHistory:
             self._skip_origins[skip.key] = saving_run
 
     def add_run(self, logs: dict[int, WorkerLog]) -> LoggedRun:
-        join = _get_join(max(logs.values(), key=lambda log: len(log.batches.step)))
+        join = _get_join(max(logs.values(), key=lambda log: len(log.batches)))
         self._apply_rollbacks(join.run_number or sys.maxsize)
         resumed, start = join.resumed_checkpoint, self._starts.get(join.run_number)
         parent = self._runs_by_number.get(resumed.run_number) if resumed else None

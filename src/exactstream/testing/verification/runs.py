@@ -1,8 +1,7 @@
 """The logs of one run, linked to the run whose checkpoint it resumed."""
 
 import sys
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Sequence
 from functools import cached_property
 from itertools import pairwise
 from typing import NamedTuple
@@ -16,7 +15,9 @@ from exactstream.testing.events import (
     LoggedSource,
     RunJoined,
 )
-from exactstream.testing.verification.log_reader import Column, WorkerLog
+from exactstream.testing.verification.entries import RunEntries
+from exactstream.testing.verification.log_reader import WorkerLog
+from exactstream.testing.verification.stored_table import Column
 
 _Changes = tuple[tuple[int, object], ...]
 
@@ -64,7 +65,7 @@ class LoggedRun:
         """`skip_origins` has the skips of the run's start record, if the commit log is known."""
         self.is_inherited = False
         self.logs = logs
-        self.longest_log = max(logs.values(), key=lambda log: len(log.batches.step))
+        self.longest_log = max(logs.values(), key=lambda log: len(log.batches))
         join = self.longest_log.get_events(RunJoined)[0]
         self.number, self.world_size = join.run_number, join.world_size
         self.split_count, self.settings = join.split_count, join.settings
@@ -77,9 +78,9 @@ class LoggedRun:
         self._exit_steps: dict[LoggedRun, int] = {self: sys.maxsize}
         if parent:
             self._exit_steps |= {**parent._exit_steps, parent: self.start_step}
-        self.steps = self.longest_log.batches.step.astype(np.int64)
+        self.steps = self.read_batch_column("step")
         self.missing_ranks = sorted(set(range(self.world_size)) - set(logs))
-        batch_count = min(len(log.batches.step) for log in logs.values())
+        batch_count = min(len(log.batches) for log in logs.values())
         self.complete_step_count = 0 if self.missing_ranks else batch_count
         complete_steps = self.steps[: self.complete_step_count]
         self.stop_step = int(complete_steps.max(initial=self.start_step - 1)) + 1
@@ -102,6 +103,28 @@ class LoggedRun:
 
     def __str__(self) -> str:
         return f"run {self.number}"
+
+    def read_batch_column(self, name: str) -> Column:
+        """Return a scalar field of `BatchReceived` for each of `steps`."""
+        return self.longest_log.batches.read_column(name)
+
+    def count_slots(self) -> Column:
+        """Return the rows or sequences of each whole step."""
+        slot_counts = self.read_batch_column("global_slot_count")
+        return np.where(slot_counts, slot_counts, self.read_batch_column("global_row_count"))
+
+    @property
+    def step_range(self) -> range:
+        """A range that contains all of `steps`."""
+        return range(self.steps.min(), self.steps.max() + 1) if len(self.steps) else range(0)
+
+    @cached_property
+    def entries(self) -> RunEntries:
+        counts = np.zeros(len(self.steps) + 1, np.int64)
+        for log in self.logs.values():
+            counts[1 : len(log.batches) + 1] += log.batches.read_column("entry_count")
+        sizes = self.world_size, self.split_count
+        return RunEntries(self.settings, *sizes, self.logs, self.steps, counts.cumsum())
 
     @cached_property
     def has_finished(self) -> bool:
@@ -163,8 +186,7 @@ class LoggedRun:
 
     @cached_property
     def _item_offsets(self) -> Column:
-        item_counts = self.longest_log.batches.global_row_count
-        return np.concatenate([[0], np.cumsum(item_counts, dtype=np.int64)])
+        return np.append(0, self.read_batch_column("global_row_count").cumsum())
 
     def _add_items(self, step: int, item_count: int) -> int:
         """Return the schedule step that has the item `item_count` after the start of `step`."""
@@ -227,9 +249,9 @@ class LoggedRun:
             return self.parent.first_partial_step
         if not self.fractional_epoch_count:
             return sys.maxsize
-        epoch, batches = int(self.fractional_epoch_count), self.longest_log.batches
-        next_epochs = batches.epoch.astype(np.int64) + batches.is_last_in_epoch
-        steps = self.steps + (batches.epoch < epoch)
+        epoch, epochs = int(self.fractional_epoch_count), self.read_batch_column("epoch")
+        next_epochs = epochs + self.read_batch_column("is_last_in_epoch")
+        steps = self.steps + (epochs < epoch)
         return int(steps[next_epochs >= epoch].min(initial=sys.maxsize))
 
     def _list_moved_skips(self, changes: _Changes) -> _Changes:
@@ -261,44 +283,6 @@ class LoggedRun:
         if changes and changes[-1][1] == order_settings:
             return changes
         return (*changes, (self.start_step, order_settings))
-
-
-@dataclass(frozen=True)
-class LogSlice:
-    """Consecutive batches of one worker."""
-
-    run: LoggedRun
-    log: WorkerLog
-    start_index: int
-    stop_index: int
-
-    def get_entries(self, column: Column) -> Column:
-        """Return this slice of one of the log's entry columns, or zeros if it was not logged."""
-        start, stop = self.log.entry_offsets[[self.start_index, self.stop_index]].tolist()
-        return column[start:stop] if len(column) else np.zeros(stop - start, np.uint8)
-
-    def repeat_per_entry(self, batch_column: Column) -> Column:
-        """Return each entry's value in one of the log's batch columns."""
-        entry_counts = np.diff(self.log.entry_offsets[self.start_index : self.stop_index + 1])
-        return np.repeat(batch_column[self.start_index : self.stop_index], entry_counts)
-
-    def get_steps(self) -> Column:
-        """Return the step of each entry."""
-        return self.repeat_per_entry(self.log.batches.step)
-
-    def get_source_epochs(self) -> Column:
-        """Return the epoch of each entry's own source."""
-        if self.run.settings.is_mixture:
-            return self.get_entries(self.log.entries.source_epochs)
-        return self.repeat_per_entry(self.log.batches.epoch)
-
-
-def iterate_slices(run: LoggedRun, steps: range) -> Iterator[LogSlice]:
-    """Yield each rank's batches of `steps`, omitting the ranks that have no entry in them."""
-    for log in run.logs.values():
-        start, stop = np.searchsorted(log.batches.step, [steps.start, steps.stop]).tolist()
-        if log.entry_offsets[start] < log.entry_offsets[stop]:
-            yield LogSlice(run, log, start, stop)
 
 
 def select_skip_origin(runs: Sequence[LoggedRun], steps: range) -> LoggedRun:

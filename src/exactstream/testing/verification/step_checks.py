@@ -6,12 +6,16 @@ import numpy as np
 
 from exactstream.testing.events import DataEnded, LoggedSource, RunJoined
 from exactstream.testing.verification.assignment_checks import check_assignment
-from exactstream.testing.verification.log_reader import Column, WorkerLog
+from exactstream.testing.verification.log_reader import WorkerLog
+from exactstream.testing.verification.parallel import Workspace
 from exactstream.testing.verification.report import Violation, ViolationKind, create_violations
 from exactstream.testing.verification.runs import LoggedRun
+from exactstream.testing.verification.stored_table import Column
+
+_ENTRIES_PER_READ = 1 << 20
 
 
-def check_run(run: LoggedRun) -> Iterator[Violation]:
+def check_run(run: LoggedRun, workspace: Workspace) -> Iterator[Violation]:
     """Yield the violations that the logs of `run` show by themselves."""
     if run.resumed_checkpoint and run.parent is None:
         yield Violation(
@@ -25,7 +29,7 @@ def check_run(run: LoggedRun) -> Iterator[Violation]:
             f"{run} resumed a checkpoint with another seed, shuffle, split_count or packing",
         )
     violations = [*_check_ranks(run), *_check_step_sizes(run)]
-    yield from violations or check_assignment(run)  # It needs steps that have all their items.
+    yield from violations or check_assignment(run, workspace)  # It needs complete steps.
 
 
 def _check_ranks(run: LoggedRun) -> Iterator[Violation]:
@@ -53,21 +57,21 @@ def _has_other_start(run: LoggedRun, log: WorkerLog) -> bool:
 
 
 def _has_wrong_steps(run: LoggedRun, log: WorkerLog) -> bool:
-    expected = run.start_step + np.arange(len(log.batches.step))
+    expected = run.start_step + np.arange(len(log.batches))
     for skipped in sorted(run.skipped_steps, key=lambda steps: steps.start):
         later = expected[np.searchsorted(expected, skipped.start) :]
         later += np.maximum(skipped.stop - later[:1], 0)
-    return not np.array_equal(log.batches.step, expected)
+    return not np.array_equal(log.batches.read_column("step"), expected)
 
 
 def _has_ended_early(run: LoggedRun, log: WorkerLog) -> bool:
-    return bool(log.get_events(DataEnded)) and len(log.batches.step) < len(run.steps)
+    return bool(log.get_events(DataEnded)) and len(log.batches) < len(run.steps)
 
 
 def _has_other_step_fields(run: LoggedRun, log: WorkerLog) -> bool:
-    batch_count = len(log.batches.step)
+    expected = run.longest_log.batches
     return any(
-        (getattr(log.batches, name) != getattr(run.longest_log.batches, name)[:batch_count]).any()
+        (log.batches.read_column(name) != expected.read_column(name, 0, len(log.batches))).any()
         for name in (
             "epoch",
             "global_row_count",
@@ -83,21 +87,31 @@ def _has_fragments(run: LoggedRun) -> bool:
 
 
 def _has_wrong_item_counts(run: LoggedRun, log: WorkerLog) -> bool:
-    item_counts = log.batches.row_count.astype(np.int64)
+    read_column = log.batches.read_column
+    item_counts = read_column("row_count")
     if run.settings.sequence_length is None or _has_fragments(run):
-        return not np.array_equal(np.diff(log.entry_offsets), item_counts)
-    totals = np.concatenate([[0], np.cumsum(log.entries.token_counts, dtype=np.int64)])
-    token_counts = np.diff(totals.take(log.entry_offsets, mode="clip"))
-    expected = item_counts * run.settings.sequence_length - log.batches.padding_token_count
-    return not np.array_equal(token_counts, expected)
+        return not np.array_equal(read_column("entry_count"), item_counts)
+    expected = item_counts * run.settings.sequence_length - read_column("padding_token_count")
+    return not np.array_equal(read_column("token_count"), expected)
+
+
+def _list_source_steps(log: WorkerLog, source_count: int) -> list[Column]:
+    """Return the steps in which the log has an entry of each source."""
+    steps, offsets = log.batches.read_column("step"), log.entry_offsets.read_column("offset")
+    has_source = np.zeros((source_count, len(steps)), bool)
+    for start in range(0, len(log.entries), _ENTRIES_PER_READ):
+        source_ids = log.entries.read_column("source_ids", start, start + _ENTRIES_PER_READ)
+        indices = np.flatnonzero((source_ids >= 0) & (source_ids < source_count))
+        has_source[source_ids[indices], offsets.searchsorted(start + indices, "right") - 1] = True
+    return [steps[is_selected] for is_selected in has_source]
 
 
 def _has_paused_source(run: LoggedRun, log: WorkerLog) -> bool:
-    steps = np.repeat(log.batches.step, np.diff(log.entry_offsets))
-    if len(log.entries.source_ids) != len(steps):
-        return False
     sources = run.settings.sources
-    source_steps = {s: np.unique(steps[log.entries.source_ids == i]) for i, s in enumerate(sources)}
+    paused_sources = [s for s in sources if 0 in (s.weight, *dict(s.weight_changes).values())]
+    if not paused_sources or not log.has_entry_field("source_ids"):
+        return False
+    source_steps = dict(zip(sources, _list_source_steps(log, len(sources)), strict=True))
 
     def may_start_early(source: LoggedSource, step: int) -> bool:
         """A later weight applies once all sources that have a weight at `step` have ended."""
@@ -114,8 +128,7 @@ def _has_paused_source(run: LoggedRun, log: WorkerLog) -> bool:
             any(map(source.get_weight, run.list_weight_steps(step)))
             or may_start_early(source, step)
         )
-        for source in sources
-        if 0 in (source.weight, *dict(source.weight_changes).values())
+        for source in paused_sources
         for step in source_steps[source].tolist()
     )
 
@@ -123,30 +136,33 @@ def _has_paused_source(run: LoggedRun, log: WorkerLog) -> bool:
 def _check_step_sizes(run: LoggedRun) -> Iterator[Violation]:
     totals, maxima, slot_totals = np.zeros((3, len(run.steps)), np.int64)
     for log in run.logs.values():
-        row_counts = log.batches.row_count
+        row_counts = log.batches.read_column("row_count")
         totals[: len(row_counts)] += row_counts
         maxima[: len(row_counts)] = np.maximum(maxima[: len(row_counts)], row_counts)
         if _has_fragments(run):
-            first_counts = np.append(0, np.cumsum(log.entries.fragment_indices == 0))
-            row_counts = np.diff(first_counts.take(log.entry_offsets, mode="clip"))
+            row_counts = log.batches.read_column("first_fragment_count")
         slot_totals[: len(row_counts)] += row_counts
     is_complete = np.arange(len(run.steps)) < run.complete_step_count
 
     def find_mismatches(actual: Column, declared: Column) -> Column:
         return np.where(is_complete, actual != declared, actual > declared)
 
-    batches, settings = run.longest_log.batches, run.settings
+    read_column, settings = run.read_batch_column, run.settings
     batch_size = np.fromiter(map(settings.get_batch_size, run.steps.tolist()), np.int64)
     schedule = {0: settings.global_batch_size, **dict(settings.batch_size_changes)}
-    declared = batches.count_slots()
-    may_be_short = batches.is_last_in_epoch.astype(bool) & (not run.settings.drop_last)
+    declared = run.count_slots()
+    may_be_short = read_column("is_last_in_epoch").astype(bool) & (not run.settings.drop_last)
     conditions = {
         f"do not have global_batch_size={schedule if len(schedule) > 1 else schedule[0]} rows": (
             (declared > batch_size) | (declared < np.where(may_be_short, 1, batch_size))
         ),
-        "do not have global_row_count rows": find_mismatches(totals, batches.global_row_count)
+        "do not have global_row_count rows": find_mismatches(
+            totals, read_column("global_row_count")
+        )
         | find_mismatches(slot_totals, declared),
-        "have a wrong max_rank_row_count": find_mismatches(maxima, batches.max_rank_row_count),
+        "have a wrong max_rank_row_count": find_mismatches(
+            maxima, read_column("max_rank_row_count")
+        ),
     }
     for description, is_wrong in conditions.items():
         steps = run.steps[is_wrong]

@@ -1,5 +1,6 @@
 """Runs every check on the logs of one job."""
 
+import tempfile
 from collections.abc import Mapping, Sequence
 from contextlib import closing
 from dataclasses import dataclass
@@ -11,7 +12,11 @@ from exactstream.errors import ConfigurationError
 from exactstream.order.state import WHOLE_SUBSET
 from exactstream.storage import Location, StorageOptions, open_store
 from exactstream.testing.events import CheckpointFinished, ErrorRaised, ProcessFinished
-from exactstream.testing.verification.bad_row_checks import check_bad_row_list
+from exactstream.testing.verification.bad_row_checks import (
+    BadRowList,
+    check_bad_row_list,
+    read_bad_row_list,
+)
 from exactstream.testing.verification.checkpoint_checks import (
     StoredCheckpoints,
     check_checkpoints,
@@ -21,6 +26,7 @@ from exactstream.testing.verification.delivery_counter import DeliveryCounter
 from exactstream.testing.verification.expected_rows import DataFiles
 from exactstream.testing.verification.lineage import Lineage, build_lineage
 from exactstream.testing.verification.log_reader import read_logs
+from exactstream.testing.verification.parallel import Workspace
 from exactstream.testing.verification.replay_checks import (
     compare_split_sequences,
     compare_steps,
@@ -56,6 +62,7 @@ class VerificationOptions:
         reference_directory: The logs of another job that must have the same steps.
         allow_incomplete: Whether the last run may stop before the end of the data.
         process_count: The most processes that read logs and data files.
+        task_size: The number of rows or entries that a process holds at a time.
     """
 
     transform: str | None = None
@@ -67,6 +74,7 @@ class VerificationOptions:
     reference_directory: Path | None = None
     allow_incomplete: bool = False
     process_count: int = 1
+    task_size: int = 1 << 21
 
 
 def verify_logs(
@@ -84,17 +92,32 @@ def verify_logs(
             what the logs name.
         DataError: A log is malformed, or the logs belong to several jobs.
     """
-    logs, stored = read_logs(log_directories, options.process_count), None
+    with tempfile.TemporaryDirectory(prefix="exactstream-verify-") as directory:
+        workspace = Workspace(directory, options.process_count, options.task_size)
+        return _create_report(log_directories, data, options, workspace)
+
+
+def _create_report(
+    log_directories: Sequence[Path],
+    data: Mapping[str, DataFiles],
+    options: VerificationOptions,
+    workspace: Workspace,
+) -> VerificationReport:
+    logs, stored = read_logs(log_directories, workspace), None
     if options.checkpoint_location is not None:
         stored = read_stored_checkpoints(options.checkpoint_location, options.storage_options)
     commit_logs = [stored.records if stored else []]
-    for location in options.original_locations:
-        with closing(open_store(location, options.storage_options)) as store:
+    for original in options.original_locations:
+        with closing(open_store(original, options.storage_options)) as store:
             commit_logs.append(read_records(store))
     runs = group_runs(logs, *commit_logs)
     report = VerificationReport(runs=[summarize_run(run) for run in runs])
     if runs:
-        _Verifier(runs, _read_sources(runs, data, options), stored, options, report).run_checks()
+        expected_rows, bad_rows = _read_sources(runs, data, options, workspace), None
+        if (location := options.checkpoint_location) is not None:
+            listed_rows = iterate_bad_rows(location, storage_options=options.storage_options)
+            bad_rows = read_bad_row_list(listed_rows, expected_rows, workspace)
+        _Verifier(runs, expected_rows, stored, bad_rows, options, workspace, report).run_checks()
     else:
         report.violations.append(Violation(ViolationKind.INCOMPLETE, "no worker joined a run"))
     report.violations = list(dict.fromkeys(report.violations))
@@ -128,7 +151,10 @@ def summarize_run(run: LoggedRun) -> RunSummary:
 
 
 def _read_sources(
-    runs: Sequence[LoggedRun], data: Mapping[str, DataFiles], options: VerificationOptions
+    runs: Sequence[LoggedRun],
+    data: Mapping[str, DataFiles],
+    options: VerificationOptions,
+    workspace: Workspace,
 ) -> RowVariants:
     settings = runs[-1].settings
     function_names = [options.transform, *options.other_functions]
@@ -146,7 +172,7 @@ def _read_sources(
             name: files.add_indexed_files(indexed[name].values()) if name in indexed else files
             for name, files in data.items()
         }
-    return RowVariants(runs, data, function_names, options.process_count, options.bad_row_errors)
+    return RowVariants(runs, data, function_names, workspace, options.bad_row_errors)
 
 
 @dataclass
@@ -154,12 +180,14 @@ class _Verifier:
     runs: list[LoggedRun]
     expected_rows: RowVariants
     stored: StoredCheckpoints | None
+    bad_rows: BadRowList | None
     options: VerificationOptions
+    workspace: Workspace
     report: VerificationReport
 
     def run_checks(self) -> None:
         for run in self.runs:
-            self.report.violations += check_run(run)
+            self.report.violations += check_run(run, self.workspace)
         lineage, counters = self._check_last_lineage()
         self._check_abandoned_lineages(lineage)
         pairs = [
@@ -172,10 +200,14 @@ class _Verifier:
         if self.options.reference_directory is not None:
             self._check_reference(self.options.reference_directory, lineage)
 
+    def _check_lineage(self, lineage: Lineage) -> tuple[list[Violation], list[DeliveryCounter]]:
+        listed_row_ids = self.bad_rows.row_ids if self.bad_rows else {}
+        return check_lineage(lineage, self.expected_rows, listed_row_ids, self.workspace)
+
     def _check_last_lineage(self) -> tuple[Lineage, list[DeliveryCounter]]:
         run = self.runs[-1]
         lineage = build_lineage(run, run.stop_step, self.runs)
-        violations, counters = check_lineage(lineage, self.expected_rows)
+        violations, counters = self._check_lineage(lineage)
         self.report.epochs = [counter.summary for counter in counters]
         self.report.violations += violations
         self.report.skipped_steps = [(steps.start, steps.stop) for steps in lineage.skipped_steps]
@@ -186,15 +218,14 @@ class _Verifier:
             self.report.omitted_checks.append("which rows were skipped (no run logged those steps)")
         if any(epoch.partial_row_count is not None for epoch in self.report.epochs):
             self.report.omitted_checks.append("which rows belong to a partial epoch")
-        if row_count := sum(counter.undecided_row_count for counter in counters):
+        if row_count := sum(counter.totals.counts["undecided"] for counter in counters):
             self.report.omitted_checks.append(
                 f"whether a run dropped any of {row_count:,} absent rows that only other runs of "
                 "their epoch exclude (--reference compares the steps before the first change)"
             )
         if any(excluded.paths for excluded in run.exclusions.values()):
             self.report.omitted_checks.append("the contents of files that were excluded later")
-        entries = run.longest_log.entries
-        if len(entries.digests) < len(entries.row_ids):
+        if len(run.longest_log.entries) and not run.longest_log.has_entry_field("digests"):
             self.report.omitted_checks.append("row contents (the workers had --no-digests)")
         elif run.settings.transform_takes_context and any(e.epoch for e in self.report.epochs):
             self.report.omitted_checks.append("row contents after epoch 0 (a random transform)")
@@ -218,7 +249,7 @@ class _Verifier:
             is_origin = any(((run.steps >= s.start) & (run.steps < s.stop)).any() for s in skips)
             if is_origin or (longest[run.settings_changes] is run and not is_covered):
                 lineage = build_lineage(run, run.stop_step, self.runs)
-                self.report.violations += check_lineage(lineage, self.expected_rows)[0]
+                self.report.violations += self._check_lineage(lineage)[0]
                 if run.fixed_settings == last_lineage.last_run.fixed_settings:
                     self._compare_splits(lineage, last_lineage, f"{run} and the last run")
 
@@ -228,7 +259,7 @@ class _Verifier:
         """Return how many distinct steps were compared."""
         compared_steps: set[int] = set()
         for first, second in pairs:
-            comparison = compare_steps(first, second)
+            comparison = compare_steps(first, second, self.workspace)
             compared_steps.update(comparison.compared_steps.tolist())
             description = f"steps that differ between {first} and {second}"
             self.report.violations += create_violations(
@@ -238,14 +269,14 @@ class _Verifier:
 
     def _compare_splits(self, first: Lineage, second: Lineage, subject: str) -> bool:
         """Return whether the split sequences could be compared."""
-        split_ids = compare_split_sequences(first, second)
+        split_ids = compare_split_sequences(first, second, self.workspace)
         self.report.violations += create_violations(
             ViolationKind.SPLIT_SEQUENCE, f"splits that differ between {subject}", split_ids or []
         )
         return split_ids is not None
 
     def _check_reference(self, directory: Path, lineage: Lineage) -> None:
-        references = group_runs(read_logs([directory], self.options.process_count))
+        references = group_runs(read_logs([directory], self.workspace))
         pairs = [(run, r) for run in self.runs for r in iterate_overlapping_runs(run, references)]
         kind = ViolationKind.REFERENCE_MISMATCH
         self.report.reference_step_count = self._compare_runs(pairs, kind)
@@ -261,9 +292,8 @@ class _Verifier:
             self.report.violations.append(Violation(kind, message))
 
     def _check_checkpoint_location(self, lineage: Lineage, counters: list[DeliveryCounter]) -> None:
-        location, storage_options = self.options.checkpoint_location, self.options.storage_options
         self.report.violations += check_checkpoints(self.runs, stored := self.stored)
-        if location is None or stored is None:
+        if self.bad_rows is None or stored is None:
             self.report.omitted_checks.append(
                 "commit log and bad-row list (no --checkpoint-location)"
             )
@@ -277,7 +307,7 @@ class _Verifier:
                 epochs = counters
                 if (run, stored.latest.step) != (self.runs[-1], run.stop_step):
                     lineage = build_lineage(run, stored.latest.step, self.runs)
-                    epochs = check_lineage(lineage, self.expected_rows)[1]
+                    epochs = self._check_lineage(lineage)[1]
                 if run.settings.drop_last and not run.settings.is_mixture:
                     # A checkpoint may precede an epoch that has no step.
                     while epochs and not epochs[-1].summary.delivered_row_count:
@@ -287,13 +317,7 @@ class _Verifier:
                         name: counts.get(name, 0) + lineage.unlogged_skipped_unit_count
                         for name in (epoch.summary.source for epoch in epochs)
                     }
-        bad_rows = iterate_bad_rows(location, storage_options=storage_options)
-        violations, listed_count = check_bad_row_list(
-            bad_rows,
-            self.expected_rows,
-            epochs,
-            max_filtered_counts,
-            lineage.unlogged_skipped_unit_count,
+        self.report.violations += check_bad_row_list(
+            self.bad_rows, epochs, max_filtered_counts, lineage.unlogged_skipped_unit_count
         )
-        self.report.violations += violations
-        self.report.listed_bad_row_count = listed_count
+        self.report.listed_bad_row_count = sum(map(len, self.bad_rows.row_ids.values()))
