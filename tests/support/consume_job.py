@@ -110,6 +110,7 @@ class ConsumeJob:
 
     def verify_logs(self, **options):
         defaults = {"transform": self.transform, "checkpoint_location": self.checkpoint_location}
+        defaults["task_size"] = 200  # Each check then spans several tasks, as in a large job.
         data = {name: DataFiles(location) for name, location in self.data_locations.items()}
         return verify_logs([self.log_directory], data, VerificationOptions(**defaults | options))
 

@@ -87,7 +87,7 @@ def test_processes_give_the_same_report(tmp_path, monkeypatch):
     job = ConsumeJob(tmp_path).generate_source()
     job.run_threads(2)
     monkeypatch.setattr(parallel, "_MIN_BYTES_PER_PROCESS", 1)
-    assert job.verify_logs(process_count=2) == job.verify_logs()
+    assert job.verify_logs(process_count=2) == job.verify_logs(task_size=10_000)
 
 
 def test_timing_summary(tmp_path):

@@ -92,6 +92,24 @@ def test_truncated_epoch_is_a_gap(job):
     assert report.epochs[0].missing_row_count == 485 % 16
 
 
+@pytest.mark.parametrize("task_size", [7, 100, 10_000])
+def test_large_gap_has_its_count_and_first_rows_at_any_task_size(job, task_size):
+    with edit_logs(job) as logs:
+        batches = [(r, logs.find_event(1, s, rank=r)) for s in range(20, 31) for r in range(2)]
+        for rank, batch in batches:
+            logs.get_log(1, rank).remove(batch)
+    row_ids = sorted(row_id for _, batch in batches for row_id in batch["row_ids"])
+    (violation,) = job.verify_logs(task_size=task_size).violations
+    assert violation.message.endswith(f": {str(row_ids[:5])[1:-1]} and {len(row_ids) - 5} more")
+
+
+@pytest.mark.parametrize("task_size", [7, 10_000])
+def test_slots_that_decrease_between_two_batches(job, task_size):
+    with edit_logs(job) as logs:
+        logs.find_event(1, 20)["slots"][0] -= 3 * 8
+    assert get_violation_kinds(job, task_size=task_size) == {"split_owner"}
+
+
 def test_row_from_before_the_checkpoint_is_a_duplicate(job):
     with edit_logs(job) as logs:
         source, target = logs.find_event(0, 9), logs.find_event(1, 20)
@@ -126,7 +144,7 @@ def test_content_of_another_row(job):
 def test_row_moved_to_the_last_step(job, is_declared):
     with edit_logs(job) as logs:
         source, target = logs.find_event(1, 20, rank=1), logs.find_event(1, 30, rank=1)
-        for name in ("row_ids", "split_ids", "digests"):
+        for name in ("row_ids", "split_ids", "slots", "digests"):
             target[name].append(source[name].pop())
         source["row_count"] -= 1
         target["row_count"] += 1
