@@ -2,6 +2,7 @@
 
 Without --servers, the job runs on this machine, with its own MinIO server behind the limits of
 --store. Otherwise run the same command on every machine of --hosts, with any launcher.
+With --workers, the first of several hosts runs only the quorum service.
 The corpus and the indexes stay in the store, and later commands reuse them.
 """
 
@@ -18,6 +19,11 @@ from pathlib import Path
 
 from benchmarks.harness.processes import REPOSITORY_DIRECTORY
 from benchmarks.harness.transforms import prepare_environment
+from benchmarks.reference_job.churn import schedule as churn_schedule
+from benchmarks.reference_job.churn.launcher import run_churn
+from benchmarks.reference_job.churn.logs import ChurnLog, check_survivors, verify_churn
+from benchmarks.reference_job.churn.messages import ChurnSettings
+from benchmarks.reference_job.churn.report import print_churn_report
 from benchmarks.reference_job.corpus import FORMAT_NAMES, DocumentPool, upload_shards
 from benchmarks.reference_job.goodput import print_goodput
 from benchmarks.reference_job.job import (
@@ -28,7 +34,7 @@ from benchmarks.reference_job.job import (
     Job,
 )
 from benchmarks.reference_job.launcher import run_launch
-from benchmarks.reference_job.logs import read_logs, upload_logs
+from benchmarks.reference_job.logs import LaunchLog, download_logs, upload_logs
 from benchmarks.reference_job.machine import Machine
 from benchmarks.reference_job.operations import build_source_index, list_bad_rows, run_operation
 from benchmarks.reference_job.proxy import STORE_LIMITS
@@ -58,6 +64,8 @@ def parse_arguments() -> argparse.Namespace:
     lines = ["events:", *(f"  {name}: {text}" for name, text in EVENTS.items()), "schedules:"]
     lines += [f"  {name}: {' '.join(launches)}" for name, launches in SCHEDULES.items()]
     lines += ["setups:", *(f"  {name}: {setup.description}" for name, setup in SETUPS.items())]
+    lines += ["changes:", *(f"  {name}: {text}" for name, text in churn_schedule.ACTIONS.items())]
+    lines += [f"  {name}: {text}" for name, text in churn_schedule.SCHEDULES.items()]
     parser = argparse.ArgumentParser(
         description=__doc__,
         epilog="\n".join(lines),
@@ -108,6 +116,19 @@ def parse_arguments() -> argparse.Namespace:
         help="each launch ends with SIGKILL; a schedule's name also works (default: quick)",
     )
     add("--details", action="store_true", help="print the phases, CPU shares, requests and traffic")
+    add = parser.add_argument_group("resizing in place, instead of --launches").add_argument
+    add("--workers", type=int, help="one elastic launch of this size, in machines of 8")
+    add(
+        "--changes",
+        nargs="*",
+        type=churn_schedule.parse_events,
+        default=[churn_schedule.parse_events("small")],
+        metavar="ACTION[:WORKERS|zone[:leader|coordinators]]",
+        help="a schedule's name also works (default: small)",
+    )
+    add("--change-seconds", type=float, default=60, help="between two changes (default: 60)")
+    add("--notice-seconds", type=float, default=30, help="default: 30")
+    add("--max-seconds", type=float, default=3600, help="the job fails after this time")
     add = parser.add_argument_group("versions and indexes").add_argument
     add(
         "--checkouts",
@@ -144,6 +165,10 @@ def parse_arguments() -> argparse.Namespace:
             parser.error(f"--setups {name} requires --variant packed")
         if setup.microbatch_size and arguments.step_model == "fixed":
             parser.error(f"--setups {name} requires --step-model batch")
+        if arguments.workers and (setup.microbatch_size or setup.loader_name == "zephon"):
+            parser.error(f"--setups {name} requires --launches")
+    if (arguments.workers or 0) % churn_schedule.MACHINE_WORKER_COUNT:
+        parser.error(f"--workers must be a multiple of {churn_schedule.MACHINE_WORKER_COUNT}")
     if len({len(arguments.setups), len(arguments.checkouts)} - {1}) > 1:
         parser.error("several --setups and several --checkouts must be equally many")
     if len(arguments.hosts) > 1 and not (arguments.servers and arguments.port and arguments.name):
@@ -218,7 +243,7 @@ def build_indexes(
 def report_job(
     machine: Machine, checkout: Path, job: Job, pool: DocumentPool, has_details: bool
 ) -> None:
-    logs = read_logs(machine.directory, job)
+    logs = list(map(LaunchLog, download_logs(machine.directory, job)))
     while len(logs) > 1 and not logs[-1].steps and any(log.is_finished for log in logs):
         logs.pop()  # The schedule was longer than the job.
     for log in logs if has_details else ():
@@ -237,6 +262,15 @@ def report_job(
         print(verify_job(logs, pool, bad_rows=[]))
     else:
         print(verify_job(logs, pool, run_operation(checkout, list_bad_rows, logs[-1].job)))
+
+
+def report_churn(machine: Machine, checkout: Path, job: Job, pool: DocumentPool) -> None:
+    log = ChurnLog(*download_logs(machine.directory, job))
+    print_churn_report(log)
+    if job.setup.loader_name == "null" or not log.steps:
+        check_survivors(log)
+    else:
+        print(verify_churn(log, pool, run_operation(checkout, list_bad_rows, job)))
 
 
 def run_stages(arguments: argparse.Namespace, stack: ExitStack) -> None:
@@ -265,14 +299,22 @@ def run_stages(arguments: argparse.Namespace, stack: ExitStack) -> None:
         if job.setup.loader_name == "zephon":
             install_zephon(machine.directory)
             upload_zephon_shards(machine, job, pool)
-    if "launch" in stages:
+    if "launch" in stages and arguments.workers:
+        values = (arguments.change_seconds, arguments.notice_seconds, len(machine.hosts))
+        for checkout, job in jobs:
+            events = list(chain(*arguments.changes))
+            settings = ChurnSettings(job, arguments.workers, events, *values, arguments.max_seconds)
+            run_churn(machine, checkout, settings)
+    elif "launch" in stages:
         for number, launch in enumerate(chain(*arguments.launches), arguments.first_launch_number):
             jobs = [(path, run_launch(machine, path, job, number, launch)) for path, job in jobs]
     for checkout, job in jobs:
         if "collect" in stages:
             upload_logs(machine.directory, job, machine.host)
             machine.barrier.wait()
-        if "report" in stages and machine.host_index == 0:
+        if "report" in stages and machine.host_index == 0 and arguments.workers:
+            report_churn(machine, checkout, job, pool)
+        elif "report" in stages and machine.host_index == 0:
             report_job(machine, checkout, job, pool, arguments.details)
     machine.barrier.wait()  # Another host's next command must not connect to this barrier.
 

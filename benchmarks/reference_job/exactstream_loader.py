@@ -25,8 +25,8 @@ def _get_assignment_arguments(job: Job) -> dict:
     return arguments
 
 
-def create_loader(job: Job, pool_directory: str) -> Loader:
-    arguments = _get_assignment_arguments(job) | {
+def create_loader(job: Job, pool_directory: str, **arguments) -> Loader:
+    arguments |= _get_assignment_arguments(job) | {
         "checkpoint_location": job.checkpoint_location,
         "transform_version": str(job.transform_number),
         "accepted_transform_versions": list(map(str, range(job.transform_number))),

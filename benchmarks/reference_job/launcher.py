@@ -19,7 +19,7 @@ from benchmarks.reference_job.corpus import list_shards
 from benchmarks.reference_job.job import MAIN_SOURCE_NAME, Job
 from benchmarks.reference_job.logs import LaunchSettings, MachineSample, get_log_directory
 from benchmarks.reference_job.machine import Machine
-from benchmarks.reference_job.proxy import StoreLimits
+from benchmarks.reference_job.proxy import StoreLimits, StoreProxy
 from benchmarks.reference_job.schedule import (
     OUTAGE_INTERVAL_SECONDS,
     SKIPPED_STEP_OFFSETS,
@@ -28,7 +28,7 @@ from benchmarks.reference_job.schedule import (
 )
 from benchmarks.reference_job.zephon_corpus import prepare_zephon_launch
 
-_SAMPLE_INTERVAL_SECONDS = 0.1
+SAMPLE_INTERVAL_SECONDS = 0.1
 _EXECUTE_AT_END_OF_INPUT = ["/bin/sh", "-c", 'read _; exec "$@"', "sh"]
 
 
@@ -47,10 +47,23 @@ def run_launch(machine: Machine, checkout: Path, job: Job, number: int, launch: 
     finally:
         machine.proxy.limits = StoreLimits()
     machine.proxy.wait_until_idle()
-    error_path = log_directory / f"stderr-{machine.host}"
-    if text := error_path.read_text(errors="replace").partition("Traceback")[2]:
-        print(f"{error_path}: Traceback{text[:2000]}", file=sys.stderr)
+    print_traceback(log_directory / f"stderr-{machine.host}")
     return settings.job
+
+
+def print_traceback(error_path: Path) -> None:
+    if text := error_path.read_text(errors="replace").partition("Traceback")[2]:
+        print(f"{error_path}: Traceback{text[:3000]}", file=sys.stderr)
+
+
+def take_sample(
+    proxy: StoreProxy, now: float, failed_worker_count: int, resident_bytes: int
+) -> MachineSample:
+    requests = [proxy.requests.popleft() for _ in range(len(proxy.requests))]
+    byte_counts = (proxy.downloaded_bytes, proxy.uploaded_bytes)
+    return MachineSample(
+        now, *byte_counts, requests, failed_worker_count, resident_bytes, _measure_cpu_seconds()
+    )
 
 
 def _apply_changes(machine: Machine, checkout: Path, job: Job, launch: Launch) -> LaunchSettings:
@@ -154,19 +167,12 @@ def _monitor_workers(
             now, exit_codes = time.time(), [worker.poll() for worker in workers]
             proxy.limits = _get_limits(machine.store_limits, launch.events, now - start_time)
             is_last = now >= start_time + launch.seconds or None not in exit_codes
-            sample = MachineSample(
-                now,
-                proxy.downloaded_bytes,
-                proxy.uploaded_bytes,
-                [proxy.requests.popleft() for _ in range(len(proxy.requests))],
-                sum(map(bool, exit_codes)),
-                _measure_resident_bytes(workers[-1]) if is_last else 0,
-                _measure_cpu_seconds(),
-            )
+            resident_bytes = _measure_resident_bytes(workers[-1]) if is_last else 0
+            sample = take_sample(proxy, now, sum(map(bool, exit_codes)), resident_bytes)
             log_file.write(msgspec.json.encode(sample) + b"\n")
             if is_last:
                 return
-            time.sleep(min(_SAMPLE_INTERVAL_SECONDS, start_time + launch.seconds - now))
+            time.sleep(min(SAMPLE_INTERVAL_SECONDS, start_time + launch.seconds - now))
 
 
 def _get_limits(limits: StoreLimits, events: list[str], elapsed_seconds: float) -> StoreLimits:

@@ -57,7 +57,7 @@ class LaunchLog:
         self.end_time = min(samples[-1].time for samples in self.machines)
         paths = [directory / f"rank-{rank}" for rank in range(self.launch.world_size)]
         check_answer(all(map(Path.exists, paths)), f"a log of every rank in {directory}")
-        self._ranks = list(map(_read_records, paths))
+        self._ranks = list(map(read_records, paths))
         self._first_step = int(self.select_records(START_RECORD)[:, 0].max(initial=0))
         self.batches = self.stack_step_values(BATCH_RECORD)
         self.delivered_steps = self.list_expected_steps(self.batches.shape[1])
@@ -111,7 +111,7 @@ class LaunchLog:
         return stacked[:, :, 2:]
 
 
-def _read_records(path: Path) -> np.ndarray:
+def read_records(path: Path) -> np.ndarray:
     values = np.fromfile(path)  # SIGKILL can truncate the last record.
     return values[: len(values) - len(values) % LOG_COLUMN_COUNT].reshape(-1, LOG_COLUMN_COUNT)
 
@@ -126,12 +126,12 @@ def upload_logs(directory: Path, job: Job, host: str) -> None:
     open_prefix(f"{job.prefix}/logs").put(host, zstandard.compress(msgspec.msgpack.encode(files)))
 
 
-def read_logs(directory: Path, job: Job) -> list[LaunchLog]:
-    """Add the uploaded logs to those of this machine, and return all launches in order."""
+def download_logs(directory: Path, job: Job) -> list[Path]:
+    """Add the uploaded logs to those of this machine, and return the launches' directories."""
     log_directory, prefix = get_log_directory(directory, job), f"{job.prefix}/logs"
     for host in list_object_sizes(prefix):
         encoded = zstandard.decompress(open_prefix(prefix).get(host).bytes())
         for name, data in msgspec.msgpack.decode(encoded).items():
             (log_directory / name).parent.mkdir(parents=True, exist_ok=True)
             (log_directory / name).write_bytes(data)
-    return list(map(LaunchLog, sorted(log_directory.iterdir())))
+    return sorted(log_directory.iterdir())

@@ -2,7 +2,6 @@
 
 import os
 from concurrent.futures import Future
-from itertools import count
 from types import SimpleNamespace
 
 import numpy as np
@@ -24,8 +23,19 @@ class NullLoader:
     def __exit__(self, *_) -> None:
         pass
 
-    def __iter__(self):
-        job, world_size = self._job, int(os.environ["WORLD_SIZE"])
+    def __iter__(self) -> "NullLoader":
+        self.join_group(world_size=int(os.environ["WORLD_SIZE"]), step=0)
+        return self
+
+    def __next__(self) -> SimpleNamespace:
+        self._batch.step += 1
+        return self._batch
+
+    def announce_departure(self) -> None:
+        pass
+
+    def join_group(self, world_size: int, step: int, **_) -> None:
+        job = self._job
         row_count = max(1, round(job.global_batch_size / world_size))
         sequence = SimpleNamespace(
             token_ids=np.zeros(job.sequence_length, np.int32),
@@ -34,7 +44,9 @@ class NullLoader:
             token_offsets=[0],
             padding_token_count=0,
         )
-        batch = SimpleNamespace(
+        self._batch = SimpleNamespace(
+            step=step - 1,
+            next_position=None,
             rows=[b"" if job.variant == "rows" else sequence] * row_count,
             row_ids=[0] * row_count,
             source_names=job.source_names[:1] * row_count,
@@ -43,8 +55,6 @@ class NullLoader:
             global_row_count=row_count * world_size,
             is_last_in_epoch=False,
         )
-        for batch.step in count():
-            yield batch
 
     def save_checkpoint(self, after_batch) -> Future:
         future = Future()
@@ -52,5 +62,5 @@ class NullLoader:
         return future
 
 
-def create_loader(job: Job, pool_directory: str) -> NullLoader:
+def create_loader(job: Job, pool_directory: str, **_) -> NullLoader:
     return NullLoader(job)

@@ -12,6 +12,7 @@ COMMIT_RECORD = 5  # The seconds from `save_checkpoint` to its outcome; whether 
 MICROBATCH_RECORD = 6  # The seconds of its compute; its tokens, with padding.
 RELEASE_RECORD = 7  # The barrier's release time; the seconds of the cheapest and costliest item.
 EXCHANGE_RECORD = 8  # The bytes received from other ranks so far; the coordinator's part of them.
+GROUP_RECORD = 9  # The number of the group to which the following records belong.
 _RECORD = struct.Struct(f"{LOG_COLUMN_COUNT}d")
 
 

@@ -24,7 +24,7 @@ def _measure_cpu_shares(log: LaunchLog, start_time: float, stop_time: float) -> 
     return np.array(shares)
 
 
-def _describe_cpu(log: LaunchLog, start_time: float, stop_time: float) -> list[str]:
+def describe_cpu(log: LaunchLog, start_time: float, stop_time: float) -> list[str]:
     shares = _measure_cpu_shares(log, start_time, stop_time)
     means = ", ".join(f"{value:.0f}" for value in shares.mean(axis=0))
     return [means, f"{100 - shares[:, -1].min():.0f}"]
@@ -45,7 +45,7 @@ def _describe_phases(log: LaunchLog) -> list[list]:
         percentiles = np.percentile(times, [50, 90, 100])
         seconds = ", ".join(f"{value - log.start_time:.1f}" for value in percentiles)
         last_ranks = np.flatnonzero(times >= percentiles[1])
-        cpu_cells = _describe_cpu(log, start_time, percentiles[1])
+        cpu_cells = describe_cpu(log, start_time, percentiles[1])
         rows.append([name, seconds, *cpu_cells, _describe_machines(log, last_ranks)])
         start_time = percentiles[1]
     if (waits := arrivals[:, 1:, 1]).size:
@@ -55,7 +55,7 @@ def _describe_phases(log: LaunchLog) -> list[list]:
             [
                 "Steps",
                 f"Waits: {milliseconds} ms",
-                *_describe_cpu(log, start_time, log.end_time),
+                *describe_cpu(log, start_time, log.end_time),
                 _describe_machines(log, last_ranks),
             ]
         )

@@ -22,7 +22,7 @@ def verify_job(logs: list[LaunchLog], pool: DocumentPool, bad_rows: list[list]) 
     check_answer(logs, "at least one complete step")
     for log in logs:
         _check_step_sizes(log)
-        _check_steps(log, pool)
+        check_contents(log.job, pool, log.fragments)
     repeated_step_count = _check_resumes(logs)
     fragments = logs[0].fragments
     for log in logs[1:]:
@@ -31,8 +31,8 @@ def verify_job(logs: list[LaunchLog], pool: DocumentPool, bad_rows: list[list]) 
         check_answer(np.isin(skipped_steps, fragments[:, 0]).all(), "a log of each skipped step")
         is_kept = (fragments[:, 0] < log.steps.start) | np.isin(fragments[:, 0], skipped_steps)
         fragments = np.concatenate([fragments[is_kept], log.fragments])
-    row_count, epoch_count = _check_epochs(logs[-1], pool, fragments)
-    _check_bad_rows(logs[-1], bad_rows)
+    row_count, epoch_count = check_epochs(logs[-1], pool, fragments)
+    check_bad_rows(logs[-1], bad_rows)
     return (
         f"Exact: {logs[-1].steps.stop} steps, {repeated_step_count} repeated after a resume, "
         f"{len(logs[-1].job.skipped_steps)} skipped, "
@@ -54,16 +54,19 @@ def _count_items(log: LaunchLog) -> np.ndarray:
     return (token_counts + log.batches[:, :, 4].sum(axis=0)) / item_length
 
 
+def list_batch_sizes(job: Job, world_size: int) -> list[int]:
+    """Return the valid counts of rows or sequences in a step. A tie gives two."""
+    target = job.global_batch_size
+    if not job.setup.is_elastic:
+        return [target]
+    sizes = {max(1, n) * world_size for n in (target // world_size, -(-target // world_size))}
+    distance = min(abs(size - target) for size in sizes)
+    return sorted(size for size in sizes if abs(size - target) == distance)
+
+
 def _get_batch_size(log: LaunchLog) -> int:
-    """Return the launch's rows or sequences in a step."""
-    target, world_size = log.job.global_batch_size, log.launch.world_size
-    if not log.job.setup.is_elastic:
-        return target
-    sizes = {
-        max(1, count) * world_size for count in (target // world_size, -(-target // world_size))
-    }
-    first_size = _count_items(log)[0]  # It decides a tie.
-    return min(sizes, key=lambda size: (abs(size - target), size != first_size))
+    sizes = list_batch_sizes(log.job, log.launch.world_size)
+    return min(sizes, key=lambda size: size != _count_items(log)[0])
 
 
 def _check_step_sizes(log: LaunchLog) -> None:
@@ -85,15 +88,13 @@ def _check_step_sizes(log: LaunchLog) -> None:
         check_answer(most_tokens <= max_tokens, f"at most {max_tokens} tokens in a microbatch")
 
 
-def _check_steps(log: LaunchLog, pool: DocumentPool) -> None:
+def check_contents(job: Job, pool: DocumentPool, fragments: np.ndarray) -> None:
     """Check the content of every step, including those that a resume discards."""
-    _, sources, _, row_ids, offsets, counts, digests = log.fragments.T
+    _, sources, _, row_ids, offsets, counts, digests = fragments.T
     check_answer(not is_bad_row(row_ids).any(), "no bad row")
-    check_answer(
-        not compute_exclusion_mask(log.job)[row_ids[sources == 0]].any(), "no excluded row"
-    )
+    check_answer(not compute_exclusion_mask(job)[row_ids[sources == 0]].any(), "no excluded row")
     documents = get_document_index(sources, row_ids)
-    expected_digests = _compute_digests(log.job, pool, documents, offsets, counts)
+    expected_digests = _compute_digests(job, pool, documents, offsets, counts)
     check_answer(np.array_equal(digests, expected_digests), "the content of each fragment")
 
 
@@ -133,9 +134,7 @@ def _check_resumes(logs: list[LaunchLog]) -> int:
     return repeated_step_count
 
 
-def _check_epochs(
-    last_log: LaunchLog, pool: DocumentPool, fragments: np.ndarray
-) -> tuple[int, int]:
+def check_epochs(last_log: LaunchLog, pool: DocumentPool, fragments: np.ndarray) -> tuple[int, int]:
     """Return the counts of whole rows and of whole source epochs."""
     job, keys = last_log.job, fragments[:, 1:5].T
     _, sources, epochs, row_ids, offsets, counts, _ = fragments[np.lexsort(keys[::-1])].T
@@ -160,7 +159,7 @@ def _check_epochs(
     return ends_row.sum(), epoch_count
 
 
-def _check_bad_rows(last_log: LaunchLog, bad_rows: list[list]) -> None:
+def check_bad_rows(last_log: LaunchLog, bad_rows: list[list]) -> None:
     job = last_log.job
     check_answer(
         len(set(map(tuple, bad_rows))) == len(bad_rows), "no bad row listed twice an epoch"

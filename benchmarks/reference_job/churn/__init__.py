@@ -1,0 +1,1 @@
+"""The reference job with `elastic=True`, while machines leave and join."""
