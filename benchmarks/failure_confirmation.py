@@ -41,7 +41,7 @@ def measure_coordinator():
         return f"host-{worker // _WORKERS_PER_HOST}"
 
     sent, generator = [], random.Random(0)
-    router = FailureRouter(_WORKER_COUNT, _WORKER_COUNT, get_host_name, str, count(), send_event)
+    router = FailureRouter(_WORKER_COUNT, int, get_host_name, str, count(), send_event)
     for worker in range(_WORKER_COUNT):
         router.add_worker(worker)
     rows, start_time = [FailedRow(7, generator.randbytes(_ROW_BYTES))], time.process_time()

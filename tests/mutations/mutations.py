@@ -53,9 +53,10 @@ MUTATIONS = [
     ),
     Mutation(
         "commit_with_one_cursor_missing",
-        "coordination/collector.py",
-        "            if len(reports) < self._settings.worker_count:\n",
+        "coordination/quorum.py",
+        "            if len(pending.reports) < self._settings.worker_count:\n",
         # With replicas, their comparison would refuse the checkpoint before any oracle sees it.
+        "            reports = pending.reports\n"
         "            is_mutated = self._settings.replica_count == 1 and 0 in reports\n"
         "            if len(reports) == self._settings.worker_count - 1 and is_mutated:\n"
         "                (worker,) = set(range(len(reports) + 1)) - reports.keys()\n"
@@ -64,7 +65,7 @@ MUTATIONS = [
         "                old = CursorReport(key, first.slot, first.phase_index, cursors, [])\n"
         "                replicas = (r for w, r in reports.items() if w % size == worker % size)\n"
         "                reports[worker] = next(replicas, old)\n"
-        "            if len(reports) < self._settings.worker_count:\n",
+        "            if len(pending.reports) < self._settings.worker_count:\n",
         _SIMULATION_TEST,
         "the reporting workers|unconsumed positions|did not call save_checkpoint|listed bad rows",
     ),
@@ -147,7 +148,7 @@ MUTATIONS = [
     ),
     Mutation(
         "report_unknown_outcome_as_refusal",
-        "coordination/collector.py",
+        "coordination/quorum.py",
         "elif isinstance(result, CheckpointOutcomeUnknownError):",
         "elif False:",
         _SIMULATION_TEST,

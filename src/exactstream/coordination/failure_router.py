@@ -33,6 +33,8 @@ class FailureRouter:
     of the remaining ones is elsewhere. A report waits while there is no verifier.
 
     Args:
+        worker_count: The workers that are expected to join.
+        get_rank: Returns a number that is equal for the workers that can share a process.
         get_host_name: Returns the host of a worker that has joined.
         describe_worker: Returns its name for an error message.
         request_ids: Shared with the other senders of a `ProbeRequest`.
@@ -40,14 +42,14 @@ class FailureRouter:
 
     def __init__(
         self,
-        world_size: int,
         worker_count: int,
+        get_rank: Callable[[int], int],
         get_host_name: Callable[[int], str],
         describe_worker: Callable[[int], str],
         request_ids: Iterator[int],
         send_event: Callable[[int, AuditorEvent], None],
     ) -> None:
-        self._world_size = world_size
+        self._get_rank = get_rank
         self._get_host_name = get_host_name
         self._describe_worker = describe_worker
         self._request_ids = request_ids
@@ -62,9 +64,7 @@ class FailureRouter:
     def add_worker(self, worker: int) -> None:
         if worker in self._absent_workers:
             self._absent_workers.remove(worker)
-            if (host := self._get_host_name(worker)) not in self._host_workers:
-                self._hosts.append(host)
-            self._host_workers.setdefault(host, deque()).appendleft(worker)
+            self._add_to_rotation(worker)
             self._route_reports()
 
     def remove_worker(self, worker: int) -> None:
@@ -75,19 +75,11 @@ class FailureRouter:
         if worker in self._absent_workers:
             self._absent_workers.remove(worker)
         else:
-            self._host_workers[host := self._get_host_name(worker)].remove(worker)
-            if not self._host_workers[host]:
-                del self._host_workers[host]
-                self._hosts.remove(host)
-        for pending in self._reports.values():
-            for request_id in [
-                i for i, verifier in pending.verifiers.items() if verifier == worker
-            ]:
-                del pending.verifiers[request_id], self._request_keys[request_id]
+            self._remove_from_rotation(worker)
         self._route_reports()
 
     def add_report(self, worker: int, report: FailureReport) -> None:
-        origin = (worker % self._world_size, self._get_host_name(worker), report.report_id)
+        origin = (self._get_rank(worker), self._get_host_name(worker), report.report_id)
         key = (*origin, report.source, report.epoch, *(row.row_id for row in report.rows))
         if key in self._reports:
             self._reports[key].reporters.append(worker)
@@ -99,9 +91,7 @@ class FailureRouter:
         """Send the verdict, unless another verifier has answered or replaced this one."""
         if (key := self._request_keys.get(answer.request_id)) is None:
             return
-        pending = self._reports.pop(key)
-        for request_id in pending.verifiers:
-            del self._request_keys[request_id]
+        pending = self._take_report(key)
         failed_ids = {outcome.row_id for outcome in answer.outcomes if outcome.error_type}
         row_ids = [row.row_id for row in pending.report.rows if row.row_id not in failed_ids]
         for reporter in pending.reporters:
@@ -127,8 +117,33 @@ class FailureRouter:
                 )
         return sorted(awaited - (reporters - self._departed_workers) | verifiers)
 
+    @property
+    def _awaits_workers(self) -> bool:
+        """Whether a verifier may still join."""
+        return bool(self._absent_workers)
+
+    def _add_to_rotation(self, worker: int) -> None:
+        if (host := self._get_host_name(worker)) not in self._host_workers:
+            self._hosts.append(host)
+        self._host_workers.setdefault(host, deque()).appendleft(worker)
+
+    def _remove_from_rotation(self, worker: int) -> None:
+        self._host_workers[host := self._get_host_name(worker)].remove(worker)
+        if not self._host_workers[host]:
+            del self._host_workers[host]
+            self._hosts.remove(host)
+        for pending in self._reports.values():
+            for request_id in [i for i, other in pending.verifiers.items() if other == worker]:
+                del pending.verifiers[request_id], self._request_keys[request_id]
+
+    def _take_report(self, key: _ReportKey) -> _PendingReport:
+        pending = self._reports.pop(key)
+        for request_id in pending.verifiers:
+            del self._request_keys[request_id]
+        return pending
+
     def _route_reports(self) -> None:
-        if len(self._hosts) > 1 or not self._absent_workers:
+        if len(self._hosts) > 1 or not self._awaits_workers:
             for key in [key for key, pending in self._reports.items() if not pending.verifiers]:
                 self._add_verifier(key)
 
@@ -154,13 +169,13 @@ class FailureRouter:
             if self._hosts[0] != own_host:
                 (workers := self._host_workers[self._hosts[0]]).rotate()
                 return workers[0]
-        if self._absent_workers:
+        if self._awaits_workers:
             return None
         # The replicas of a rank can share one process, so another rank is preferred.
         workers, replica = self._host_workers.get(own_host, deque()), None
         for _ in range(len(workers)):
             workers.rotate()
-            if (workers[0] - reporter) % self._world_size:
+            if self._get_rank(workers[0]) != self._get_rank(reporter):
                 return workers[0]
             replica = replica if workers[0] == reporter else workers[0]
         return replica

@@ -2,8 +2,9 @@
 
 from exactstream.checkpoint.skip_replay import ReplayResult
 from exactstream.coordination.audited_planner import AuditedPlanner
-from exactstream.coordination.collector import list_deviating_workers, merge_state
+from exactstream.coordination.collector import merge_state
 from exactstream.coordination.messages import ReplayReport, RunSettings
+from exactstream.coordination.quorum import list_deviating_workers
 from exactstream.errors import TransformError
 from exactstream.order.state import NONDETERMINISM_MESSAGE
 

@@ -1,0 +1,165 @@
+"""The checks of the transform while ownerships come and go. A "worker" is an ownership number."""
+
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+from exactstream.coordination.auditor import Auditor, Probe
+from exactstream.coordination.failure_router import FailureRouter
+from exactstream.order.events import AuditEvent, AuditorEvent, ProbeRequest
+from exactstream.order.state import JobSettings, JobState
+
+_NO_OWNER = -1  # Its probes wait for the next ownership.
+
+
+class _Owner(NamedTuple):
+    worker_id: int
+    host_name: str
+
+    def __str__(self) -> str:
+        return f"worker {self.worker_id:x} (host {self.host_name!r})"
+
+
+class _OwnerRouter(FailureRouter):
+    """A change removes and adds owners one by one, so only `check_timers` accepts a single host."""
+
+    def __init__(
+        self,
+        owners: dict[int, _Owner],
+        request_ids: Iterator[int],
+        send_event: Callable[[int, AuditorEvent], None],
+    ) -> None:
+        super().__init__(
+            0,
+            lambda number: owners[number].worker_id,
+            lambda number: owners[number].host_name,
+            lambda number: str(owners[number]),
+            request_ids,
+            send_event,
+        )
+        self._is_changing = False
+
+    def add_worker(self, worker: int) -> None:
+        self._is_changing = True
+        self._add_to_rotation(worker)
+
+    def remove_worker(self, worker: int) -> None:
+        self._is_changing = True
+        self._remove_from_rotation(worker)
+        for key, pending in list(self._reports.items()):
+            pending.reporters = [other for other in pending.reporters if other != worker]
+            if not pending.reporters:
+                self._take_report(key)
+
+    def check_timers(self, now: float) -> None:
+        if self._is_changing:
+            self._is_changing = False
+            self._route_reports()
+        super().check_timers(now)
+
+    @property
+    def _awaits_workers(self) -> bool:
+        return self._is_changing
+
+    def _choose_verifier(self, reporter: int) -> int | None:
+        """The only owner answers its own reports, where a static run of one worker sends none."""
+        verifier = super()._choose_verifier(reporter)
+        return reporter if verifier is None and not self._is_changing else verifier
+
+
+class GroupAuditor(Auditor):
+    """Each worker process passes the samples once, through any of its ownerships.
+
+    An exception of any method ends the launch.
+    """
+
+    def __init__(
+        self, job: JobSettings, state: JobState, send_event: Callable[[int, AuditorEvent], None]
+    ) -> None:
+        super().__init__(job, state)
+        self._send_event = send_event
+        self._owners: dict[int, _Owner] = {}
+        self.router = _OwnerRouter(self._owners, self._request_ids, send_event)
+        self._numbers: dict[int, list[int]] = {}  # By worker ID, for the workers that have any.
+        self._samples: list[Probe] = []  # Those that every worker must pass.
+        # By worker ID, how many of them it has passed or been sent.
+        self._sample_counts: dict[int, int] = {}
+        self._sample_request_count = 0  # In `_pending`.
+
+    @property
+    def are_samples_checked(self) -> bool:
+        """Whether every current owner has passed the samples, so that its reports may be logged."""
+        return not self._sample_request_count
+
+    def add_owner(self, number: int, worker_id: int, host_name: str) -> None:
+        """Call this after sending the `Grant`, since it can send a probe."""
+        self._owners[number] = _Owner(worker_id, host_name)
+        self._numbers.setdefault(worker_id, []).append(number)
+        self.router.add_worker(number)
+        if len(self._owners) == 1:
+            for probe in self._take_probes(_NO_OWNER):
+                self._request_probe(number, probe)
+        self._send_samples(worker_id)
+
+    def remove_owner(self, number: int) -> None:
+        """Give its unanswered probes to others. Its later events are ignored."""
+        if number not in self._owners:
+            return
+        self.router.remove_worker(number)
+        worker_id = self._owners.pop(number).worker_id
+        (numbers := self._numbers[worker_id]).remove(number)
+        if not numbers:
+            del self._numbers[worker_id]
+        for probe in self._take_probes(number):
+            if numbers:
+                self._request_probe(numbers[-1], probe)
+            elif any(probe is sample for sample in self._samples):
+                self._sample_counts[worker_id] = 0
+            else:
+                self._probe_first_worker(probe)
+
+    def handle_event(self, worker: int, event: AuditEvent) -> None:
+        if worker in self._owners:
+            super().handle_event(worker, event)
+
+    def check_timers(self, now: float) -> None:
+        self.router.check_timers(now)
+
+    def _get_rank(self, worker: int) -> int:
+        return self._owners[worker].worker_id
+
+    def _count_ranks(self) -> int:
+        return len(self._numbers)
+
+    def _describe_worker(self, worker: int) -> str:
+        return str(self._owners[worker])
+
+    def _list_workers(self) -> list[int]:
+        return [numbers[-1] for numbers in self._numbers.values()] or [_NO_OWNER]
+
+    def _send_request(self, worker: int, request: ProbeRequest) -> None:
+        self._sample_request_count += request.is_sample
+        if worker != _NO_OWNER:
+            self._send_event(worker, request)
+
+    def _take_probe(self, request_id: int) -> Probe:
+        probe = super()._take_probe(request_id)
+        self._sample_request_count -= probe.request.is_sample
+        return probe
+
+    def _take_probes(self, number: int) -> list[Probe]:
+        request_ids = [i for i, (worker, _) in self._pending.items() if worker == number]
+        return [self._take_probe(request_id) for request_id in request_ids]
+
+    def _probe_first_worker(self, probe: Probe) -> None:
+        self._request_probe(next(iter(self._owners), _NO_OWNER), probe)
+
+    def _probe_other_workers(self, first_worker: int, probe: Probe) -> None:
+        self._samples.append(probe)
+        self._sample_counts[self._get_rank(first_worker)] = len(self._samples)
+        for worker_id in self._numbers:
+            self._send_samples(worker_id)
+
+    def _send_samples(self, worker_id: int) -> None:
+        for probe in self._samples[self._sample_counts.get(worker_id, 0) :]:
+            self._request_probe(self._numbers[worker_id][-1], probe)
+        self._sample_counts[worker_id] = len(self._samples)
