@@ -14,8 +14,8 @@ REPORT = FailureReport(5, "web", 0, [FailedRow(7), FailedRow(9)])
 def create_router(hosts, joined_workers=None, world_size=None):
     events = []
     router = FailureRouter(
-        world_size or len(hosts),
         len(hosts),
+        lambda worker: worker % (world_size or len(hosts)),
         hosts.__getitem__,
         str,
         count(),

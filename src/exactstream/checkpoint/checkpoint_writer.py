@@ -134,4 +134,5 @@ class CheckpointWriter:
             bad_row_name_digest=self.segment_summary.digest,
             bad_row_object_count=self.segment_summary.name_count,
             schedule_step=find_next_schedule_step(settings, state),
+            launch_run_number=self._start.group.launch_run_number if self._start.group else 0,
         )

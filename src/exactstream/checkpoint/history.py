@@ -80,6 +80,15 @@ def read_entry(store: Store, last: LogRecord | None, checkpoint_id: str) -> Chec
     raise CheckpointError(f"{store.location} has no saved checkpoint {checkpoint_id!r}")
 
 
+def read_parent(store: Store, last: LogRecord, entry: CheckpointEntry) -> CheckpointEntry | None:
+    """Return the parent of `entry`, even if it has expired."""
+    if entry.parent_id is None:
+        return None
+    if number := _find_commit_number(store, last, entry.parent_id):
+        return read_record(store, number).latest
+    return CheckpointHistory(read_records(store)).entries[entry.parent_id]
+
+
 def _is_latest_in(record: LogRecord, checkpoint_id: str) -> bool:
     return record.latest is not None and record.latest.checkpoint_id == checkpoint_id
 

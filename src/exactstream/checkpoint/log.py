@@ -87,6 +87,15 @@ def read_last_record(store: Store) -> LogRecord | None:
     return last
 
 
+def read_log_end(store: Store, known: LogRecord | None) -> LogRecord | None:
+    """Like `read_last_record`, but with one request if `known` is the last record."""
+    if known is None:
+        return read_last_record(store)
+    if find_record(store, known.number + 1) is None:
+        return known
+    return _probe_last_record(store, known.number + 1) or read_last_record(store)
+
+
 def confirm_new_location(store: Store) -> None:
     """Repeat `read_last_record` before the first record, if an error page can pass its checks."""
     with write_listing_probe(store) as has_probe:

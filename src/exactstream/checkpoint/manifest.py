@@ -62,6 +62,14 @@ def read_settings_changes(store: Store, manifest: Manifest) -> list[SettingsChan
     return changes
 
 
+def read_changes_until(store: Store, manifest: Manifest, step: int) -> list[SettingsChange]:
+    """Return the `settings_changes` that an ancestor of `manifest` at `step` would continue."""
+    changes = manifest.settings_changes
+    while changes[0].step > step and (reference := changes[0].earlier_changes):
+        changes = read_referenced_object(store, reference, list[SettingsChange])
+    return [change for change in changes if change.step <= step]
+
+
 def create_settings_change(
     store: Store, entry: CheckpointEntry, manifest: Manifest, settings: JobSettings
 ) -> SettingsChange:

@@ -17,6 +17,7 @@ STATUS_DIRECTORY = "status"
 SAMPLE_DIRECTORY = "run-samples"
 SAVED_MODEL_DIRECTORY = "saved-models"
 STEP_LOG_DIRECTORY = "step-log"
+LAUNCH_DIRECTORY = "launches"
 FENCE_REQUEST_DIRECTORY = "fence-requests"
 RUN_DIRECTORIES = (
     STATUS_DIRECTORY,

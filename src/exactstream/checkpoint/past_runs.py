@@ -43,7 +43,7 @@ def list_past_runs(store: Store, last: LogRecord, entry: CheckpointEntry) -> lis
     runs = [PastRun(read_record(store, entry.run_number), entry, None, entry.step)]
     runs_by_number = {entry.run_number: runs[0]}
     for record in reversed(list(iterate_takeovers(store, last, entry.run_number))):
-        target = record.latest
+        target = record.resumed if isinstance(record, StartRecord) else record.latest
         if target is None or target.step < entry.step or target.run_number not in runs_by_number:
             continue
         parent = runs_by_number[target.run_number]

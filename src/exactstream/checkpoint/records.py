@@ -109,6 +109,7 @@ class CheckpointEntry(Struct, frozen=True):
     bad_row_object_count: int = 0  # The names in `bad_row_name_digest`. 0 before format 5.
     lineage_id: str | None = None  # Of the step log in which it has the position `item_number`.
     item_number: int = 0
+    launch_run_number: int = 0  # For an elastic group, the first run of its launch.
 
     @property
     def last_bad_row_segment(self) -> ObjectReference | None:
@@ -148,12 +149,38 @@ class _Record(Struct, frozen=True):
     exclusions: ObjectReference | None = None  # Those of all runs so far.
 
 
+class GroupOrigin(Struct, frozen=True):
+    """Where a group of an elastic launch has joined. The record's `writer_id` names the launch."""
+
+    launch_time: float
+    launch_run_number: int  # The launch's first run with this lineage.
+    lineage_id: str
+    step: int
+    world_size: int
+    # Whether it continues `ancestor` instead of `latest`. Only set with an `ElasticBatchSize`.
+    is_rewound: bool = False
+    ancestor: CheckpointEntry | None = None
+
+
 class StartRecord(_Record, frozen=True, tag="start"):
-    """A run took over the location. `time` is when its coordinator was launched."""
+    """A run took over the location. `time` is when its coordinator was launched.
+
+    For a group, `time` is its start, and `settings` has the batch sizes of all groups that have
+    delivered the steps since `resumed`.
+    """
 
     settings: JobSettings | None = None
     step_settings: StepSettings | None = None  # Format 2 has these instead.
     previous_writer_id: str | None = None  # That of the record before it, from format 4 on.
+    group: GroupOrigin | None = None
+
+    @property
+    def launch_time(self) -> float:
+        return self.group.launch_time if self.group else self.time
+
+    @property
+    def resumed(self) -> CheckpointEntry | None:
+        return self.group.ancestor if self.group and self.group.is_rewound else self.latest
 
 
 class CommitRecord(_Record, frozen=True, tag="commit"):

@@ -32,16 +32,17 @@ def _find_required_ids(entries: list[CheckpointEntry]) -> set[str | None]:
     """
     latest = entries[-1]
     states, saved_step = [], None
+    first_run_number = latest.launch_run_number or latest.run_number
     for entry in entries:
         if is_state_dict_metadata(metadata := json.loads(entry.metadata_json)):
             states.append(entry)
-            if entry.run_number == latest.run_number:
+            if entry.run_number >= first_run_number:
                 saved_step = metadata.get(SAVED_MODEL_STEP_KEY)
     # A trainer that resumes the highest step would select a model that is ahead of this run.
     required_ids: set[str | None] = {e.checkpoint_id for e in states if e.step > latest.step}
     if saved_step is None:
         for entry in states:
-            if entry.run_number == latest.run_number:
+            if entry.run_number >= first_run_number:
                 required_ids.update((entry.checkpoint_id, entry.parent_id))
     else:
         required_ids.update(e.checkpoint_id for e in entries if e.step == saved_step)

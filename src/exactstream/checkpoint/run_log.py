@@ -129,7 +129,7 @@ class LogUser:
         # Clocks only choose which of two simultaneous launches survives; either choice is safe.
         if is_starting:
             for other in iterate_takeovers(self.store, record, self._next_number - 1):
-                if isinstance(other, StartRecord) and other.time > self._run.launch_time:
+                if isinstance(other, StartRecord) and other.launch_time > self._run.launch_time:
                     raise create_superseded_error(self.store, other)
         self._last = record
 

@@ -32,6 +32,11 @@ class Launch(Struct, frozen=True):
         return f"{secrets.token_hex(16)}{_WRITER_SEPARATOR}{self.launch_id}"
 
 
+def create_group_writer_id(writer_id: str, group_number: int) -> str:
+    """Return the ID for one group of a writer, so that a fence request ends only that group."""
+    return writer_id.replace(_WRITER_SEPARATOR, f"{group_number:x}{_WRITER_SEPARATOR}", 1)
+
+
 def parse_launch_id(writer_id: str) -> str:
     """Return the elastic launch that a record's `writer_id` names, or "" for any other writer."""
     return writer_id.partition(_WRITER_SEPARATOR)[2]

@@ -47,6 +47,19 @@ def apply_targets(settings: JobSettings) -> JobSettings:
     return _set_batch_sizes(settings, [(step, t.size) for step, t in settings.batch_size_targets])
 
 
+def splice_batch_sizes(earlier: JobSettings, settings: JobSettings, steps: range) -> JobSettings:
+    """Return `settings` with the sizes that `earlier` has in `steps`. Earlier steps get any."""
+    schedules = (earlier.batch_size_changes, settings.batch_size_changes)
+    change_steps = {steps.start, steps.stop, *(step for s in schedules for step, _ in s)}
+    sizes = [
+        (step, (earlier if step in steps else settings).get_batch_size(step))
+        for step in sorted(change_steps)
+        if step >= steps.start
+    ]
+    is_unchanged = all(size == settings.get_batch_size(step) for step, size in sizes)
+    return settings if is_unchanged else _set_batch_sizes(settings, sizes)
+
+
 def _set_batch_sizes(settings: JobSettings, sizes: list[tuple[int, int]]) -> JobSettings:
     if not sizes:
         return settings

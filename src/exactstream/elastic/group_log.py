@@ -1,0 +1,383 @@
+"""An elastic coordinator's use of the commit log. Each group is a run. See journal/group-log.md."""
+
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from exactstream.checkpoint.bad_row_check import check_segment_names
+from exactstream.checkpoint.bad_rows import BadRowChunk, encode_bad_rows
+from exactstream.checkpoint.checkpoint_writer import CheckpointWriter
+from exactstream.checkpoint.history import read_parent
+from exactstream.checkpoint.lineage_store import LineageStore
+from exactstream.checkpoint.log import (
+    confirm_new_location,
+    iterate_takeovers,
+    read_log_end,
+    read_record,
+)
+from exactstream.checkpoint.manifest import SettingsChange, read_changes_until, read_manifest
+from exactstream.checkpoint.past_runs import find_unskipped_step
+from exactstream.checkpoint.record_writer import RecordWriter, create_location_error
+from exactstream.checkpoint.records import (
+    CheckpointEntry,
+    GroupOrigin,
+    LogRecord,
+    RollbackRecord,
+    StartRecord,
+)
+from exactstream.checkpoint.resumption import ResumePoint
+from exactstream.checkpoint.run_log import LogUser, RunLogSettings
+from exactstream.elastic.launch import create_group_writer_id, parse_launch_id
+from exactstream.elastic.launch_fence import LaunchFence
+from exactstream.errors import (
+    CheckpointError,
+    ConfigurationError,
+    GroupError,
+    RolledBackError,
+    RunSupersededError,
+)
+from exactstream.order.batch_sizes import apply_targets, apply_world_size, splice_batch_sizes
+from exactstream.order.state import JobSettings, JobState
+from exactstream.storage import Store
+
+
+class GroupRecord(NamedTuple):
+    run_number: int
+    is_continuation: bool  # Whether the previous run is also this coordinator's.
+
+
+class LoggedCheckpoint(NamedTuple):
+    """`chunks` has the bad rows from `chunk_start_item` to `item_number`."""
+
+    state: JobState
+    item_number: int
+    metadata_json: str
+    chunk_start_item: int
+    chunks: list[BadRowChunk]
+
+
+class GroupLog(LogUser):
+    """Each coordinator has one. Its methods must be called one at a time, first `read_launch`.
+
+    They raise `RolledBackError` or `RunSupersededError` once the launch has ended. Workers that
+    restart with the same launch ID and another lineage count as a newer launch.
+
+    Attributes:
+        job: The settings as the order uses them, which are equal at any world size.
+        unsampled_names: The sources whose samples each group must store until one has committed.
+    """
+
+    job: JobSettings
+    _fence: LaunchFence
+    _lineage: LineageStore
+    _entry: CheckpointEntry | None  # Of the launch's point.
+
+    def __init__(self, store: Store, run: RunLogSettings) -> None:
+        super().__init__(store, run)
+        self.unsampled_names: tuple[str, ...] = ()
+        self._point_record: LogRecord | None = None  # `_last` when the point was read.
+        self._lineage_id = self._returned_lineage_id = ""  # Now, and in `read_launch`.
+        self._launch_run_number = 0  # 0 until the log is known to have a run with `_lineage`.
+        self._attempt_count = 0
+        self._run_number = 0  # Of the last group that this coordinator has started.
+        self._writer: CheckpointWriter | None = None  # Until that group is known to be superseded.
+        self._is_summary_current = True  # No other coordinator has committed since it was read.
+        self._listed_error_types: set[str] = set()
+
+    def read_launch(self) -> ResumePoint:
+        """Return the point of the latest checkpoint, in the lineage of the launch's groups."""
+        last = self._read_last_record()
+        launch_id = parse_launch_id(self._run.writer_id)
+        self._fence = LaunchFence(self.store, launch_id, self._run.launch_time, last)
+        if last:
+            self._advance_to_record(last)
+        point = self._read_point()
+        self._returned_lineage_id = self._lineage_id
+        return point
+
+    def follow_log(self) -> None:
+        """Let the next `start_group` find the end of the log with its first request."""
+        with suppress(GroupError):
+            self.check_fence()
+
+    def check_fence(self) -> None:
+        """Raise `GroupError` unless the newest group is this coordinator's."""
+        if self._writer:
+            with self._use_writer(self._run_number) as writer:
+                return writer.records.check_fence()
+        if self._launch_run_number:
+            self._find_log_end()
+        raise self._create_group_error()
+
+    def start_group(
+        self,
+        world_size: int,
+        step: int,
+        has_survivor: bool,
+        last_run_number: int,
+        item_number: int | None = None,
+    ) -> GroupRecord:
+        """Append a start record, which fences all earlier groups and runs.
+
+        `last_run_number` is the highest of the members. `item_number` is their position, if known.
+
+        Raises:
+            GroupError: The launch has another lineage now. Call `read_launch` again.
+            ConfigurationError: The group has no survivor, and `step` precedes the checkpoint.
+        """
+        if self._writer:
+            self._last = self._writer.records.last
+            self._segment_summary = self._writer.segment_summary
+        if last_run_number >= self._next_number or (has_survivor and not self._launch_run_number):
+            self._find_log_end()
+        has_conflicted = False
+        while True:
+            self._refresh_point()
+            self._check_join(step, has_survivor, last_run_number)
+            record = self._create_group_record(world_size, step, item_number)
+            if self._append_group_record(record):
+                break
+            if has_conflicted:  # A group can commit faster than this one prepares its record.
+                self._advance_to_record(self._fence_run(read_record(self.store, record.number)))
+            else:
+                self._find_log_end()
+            has_conflicted = True
+        previous = self._fence.start
+        is_continuation = previous is not None and previous.number == self._run_number
+        self._launch_run_number = self._launch_run_number or record.number
+        self._advance_to_record(record)
+        self._run_number = record.number
+        self._writer = CheckpointWriter(self.store, record, world_size, [], self._segment_summary)
+        return GroupRecord(record.number, is_continuation)
+
+    def read_state(self, item_number: int, step: int) -> JobState:
+        """Return `StepLog.create_state` for a position that is no longer in memory."""
+        return self._lineage.read_log(item_number=item_number).create_state(item_number, step)
+
+    def commit_checkpoint(self, run_number: int, checkpoint: LoggedCheckpoint) -> CheckpointEntry:
+        """Save a checkpoint of the group `run_number`, with all bad rows since its parent."""
+        state, item_number = checkpoint.state, checkpoint.item_number
+        with self._use_writer(run_number) as writer:
+            writer.prepare_commit(state)
+            self.write_file_tables()
+            parent = writer.records.last.latest
+            if not (parent and parent.run_number == run_number):
+                parent = self._prepare_first_commit(writer)
+            writer.uncommitted_chunks = self._list_chunks(parent, checkpoint)
+            self._listed_error_types.update(state.listed_error_types or ())
+            state = replace(
+                state,
+                exclusions=self._reader.exclusions,
+                listed_error_types=tuple(sorted(self._listed_error_types)),
+            )
+            skips, lineage_id = self._reader.list_checkpoint_skips(state), self._lineage_id
+            entry = writer.commit_checkpoint(
+                state, checkpoint.metadata_json, skips, parent, lineage_id, item_number
+            )
+        self.unsampled_names = ()
+        return entry
+
+    def maintain_location(self, run_number: int) -> None:
+        """Update the log's hint and delete the checkpoints beyond the retention."""
+        with self._use_writer(run_number) as writer:
+            writer.records.maintain_location(self._run.retained_checkpoint_count)
+        if run_number == self._launch_run_number and not self._has_written_file_tables:
+            self.write_file_tables()
+            self.delete_row_caches()
+
+    def _read_point(self) -> ResumePoint:
+        point = self._load_resume_point(is_starting=False)
+        self.job = apply_targets(self._reader.changes[-1].settings)
+        self._entry, self.unsampled_names = point.entry, point.unsampled_names
+        self._is_summary_current = True
+        if (lineage := point.lineage) is None:  # It needs a replay, which no group can run.
+            self._lineage_id = ""
+            return point
+        group = self._fence.start.group if self._fence.start else None
+        if lineage.branch_id and (
+            (group and group.lineage_id == lineage.branch_id) or not lineage.find_launch_log()
+        ):
+            lineage = lineage.start_lineage()
+        self._lineage, self._lineage_id, self._point_record = (
+            lineage,
+            lineage.lineage_id,
+            self._last,
+        )
+        if group and group.lineage_id == lineage.lineage_id:
+            self._launch_run_number = group.launch_run_number
+        return point._replace(lineage=lineage)
+
+    def _find_log_end(self) -> None:
+        last = read_log_end(self.store, self._last)
+        if last and last.number >= self._next_number:
+            self._advance_to_record(last)
+
+    def _refresh_point(self) -> None:
+        """Until the launch has started, another run can change the checkpoint to resume."""
+        if not self._launch_run_number and self._point_record is not self._last:
+            self._read_point()
+        if self._lineage_id != self._returned_lineage_id:
+            raise GroupError("another run has changed the checkpoint that this launch resumes")
+
+    def _advance_to_record(self, record: LogRecord, *, is_starting: bool = True) -> None:
+        self._fence.check_records(record)
+        start = self._fence.start
+        if start and start.group and self._launch_run_number:
+            if start.group.launch_run_number != self._launch_run_number:
+                raise self._fence.create_error(start)
+            if record.latest and record.latest.run_number >= self._launch_run_number:
+                self.unsampled_names, self._has_written_file_tables = (), True
+        if not (self._writer and record.writer_id == self._writer.records.last.writer_id):
+            self._writer = None
+            self._is_summary_current &= record.latest == (self._last and self._last.latest)
+        self._last = record
+
+    def _check_join(self, step: int, has_survivor: bool, last_run_number: int) -> None:
+        if last_run_number >= self._next_number:
+            raise create_location_error(self.store, last_run_number)
+        if has_survivor and not 0 < self._launch_run_number <= last_run_number:
+            if self._fence.start:
+                raise self._fence.create_error(self._fence.start)
+            raise create_location_error(self.store, last_run_number)
+        if has_survivor or not (self._last and (latest := self._last.latest)):
+            return
+        name = f"checkpoint {latest.checkpoint_id}"
+        if step < latest.step:
+            raise ConfigurationError(
+                f"a group without a survivor joins at step={step}, but the latest is {name} at "
+                f"step {latest.step}. Load the model of Loader.resumed_checkpoint, or roll back"
+            )
+        first_step = find_unskipped_step(latest.skipped_steps, latest.step)
+        if isinstance(self._last, RollbackRecord) and step > first_step:
+            raise RolledBackError(
+                f"the job was rolled back to {name}, and step={step} would undo that. Load the "
+                f"model checkpoint that was saved at loader step {latest.step}"
+            )
+
+    def _create_group_record(
+        self, world_size: int, step: int, item_number: int | None
+    ) -> StartRecord:
+        self._attempt_count += 1
+        latest = self._last.latest if self._launch_run_number and self._last else self._entry
+        resumed, settings = latest, apply_world_size(self.job, world_size)
+        if self.job.is_elastic:
+            resumed, settings = self._continue_batch_sizes(latest, settings, step, item_number)
+        is_rewound = resumed != latest
+        group = GroupOrigin(
+            self._fence.launch_time,
+            self._launch_run_number or self._next_number,
+            self._lineage_id,
+            step,
+            world_size,
+            is_rewound,
+            resumed if is_rewound else None,
+        )
+        writer_id = create_group_writer_id(self._run.writer_id, self._attempt_count)
+        record = self._create_start_record(latest)
+        return replace(
+            record, writer_id=writer_id, time=time.time(), settings=settings, group=group
+        )
+
+    def _continue_batch_sizes(
+        self,
+        latest: CheckpointEntry | None,
+        settings: JobSettings,
+        step: int,
+        item_number: int | None,
+    ) -> tuple[CheckpointEntry | None, JobSettings]:
+        """Return the checkpoint that a group continues, and `settings` with the later sizes."""
+        previous, head, earlier = self._fence.start, latest, None
+        if previous and self._launch_run_number:
+            head = previous.resumed if previous.latest == latest else latest
+            earlier = previous.settings
+        resumed = self._find_ancestor(head, step, item_number)
+        steps = range(resumed.step if resumed else 0, step)
+        if steps and latest and resumed != head:
+            changes = read_changes_until(self.store, read_manifest(self.store, latest), steps.start)
+            earlier = changes[-1].settings
+        elif steps and not earlier:
+            earlier = self._read_previous_settings()
+        return resumed, splice_batch_sizes(earlier or settings, settings, steps)
+
+    def _read_previous_settings(self) -> JobSettings | None:
+        """Return those of the run that has logged the steps after the launch's checkpoint."""
+        records = iterate_takeovers(self.store, self._last, 0)
+        start = next((record for record in records if isinstance(record, StartRecord)), None)
+        return start.settings if start else None
+
+    def _append_group_record(self, record: StartRecord) -> bool:
+        if not (self._launch_run_number and self._last):
+            if self._last is None:
+                confirm_new_location(self.store)
+            return self._append_start_record(record)
+        try:
+            RecordWriter(self.store, self._last).append_record(record)
+        except RunSupersededError:
+            return False
+        return True
+
+    @contextmanager
+    def _use_writer(self, run_number: int) -> Iterator[CheckpointWriter]:
+        if (writer := self._writer) is None or run_number != self._run_number:
+            raise self._create_group_error()
+        try:
+            yield writer
+        except RunSupersededError:
+            self._last, self._segment_summary = writer.records.last, writer.segment_summary
+            self._writer = None
+            self._find_log_end()
+            raise self._create_group_error() from None
+
+    def _create_group_error(self) -> GroupError:
+        return GroupError(f"a newer group has superseded this one in {self.store.location}")
+
+    def _find_ancestor(
+        self, entry: CheckpointEntry | None, step: int, item_number: int | None = None
+    ) -> CheckpointEntry | None:
+        """Return the newest of `entry` and its ancestors that does not lie after the position."""
+        while entry and (
+            entry.step > step or (item_number is not None and self._get_item(entry) > item_number)
+        ):
+            is_forked = not (entry.parent_id or entry.root_run_number)
+            if is_forked or entry.lineage_id != self._lineage_id:
+                raise CheckpointError(
+                    f"step={step} precedes checkpoint {entry.checkpoint_id}, at which the job was "
+                    "forked or has changed its settings"
+                )
+            assert self._last
+            entry = read_parent(self.store, self._last, entry)
+        return entry
+
+    def _get_item(self, entry: CheckpointEntry | None) -> int:
+        """A checkpoint of another lineage is the origin of this one."""
+        return entry.item_number if entry and entry.lineage_id == self._lineage_id else 0
+
+    def _prepare_first_commit(self, writer: CheckpointWriter) -> CheckpointEntry | None:
+        """Return the parent. The reads for it are not on the path of a join."""
+        start = self._fence.start
+        assert start and start.group and start.settings
+        parent, changes = self._find_ancestor(start.resumed, start.group.step), []
+        step = parent.step if parent else 0
+        if start.latest:
+            manifest = read_manifest(self.store, start.latest)
+            changes = read_changes_until(self.store, manifest, step)
+            self._listed_error_types.update(manifest.state.listed_error_types or ())
+            if not self._is_summary_current:
+                writer.segment_summary = check_segment_names(self.store, start.latest)
+                self._is_summary_current = True
+        if not changes or changes[-1].settings != start.settings:
+            schedule_step = parent.schedule_step if parent else None
+            changes.append(SettingsChange(step, start.settings, schedule_step=schedule_step))
+        writer.changes = changes
+        return parent
+
+    def _list_chunks(
+        self, parent: CheckpointEntry | None, checkpoint: LoggedCheckpoint
+    ) -> list[BadRowChunk]:
+        """Add the bad rows between `parent` and `chunk_start_item`, which never precedes it."""
+        start_item, stop_item = self._get_item(parent), checkpoint.chunk_start_item
+        rows = self._lineage.read_bad_rows(start_item, stop_item) if start_item < stop_item else []
+        return encode_bad_rows(rows) + checkpoint.chunks
