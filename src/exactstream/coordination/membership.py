@@ -45,13 +45,17 @@ class Member:
     has_exited: bool = False  # It sent no `Leave`, and did not reconnect in time.
 
 
-def describe_difference(expected: Struct, actual: Struct, worker_name: str) -> str:
+def describe_difference(
+    expected: Struct, actual: Struct, worker_name: str, expected_name: str = "rank 0"
+) -> str:
     """Name the first field in which two unequal settings differ."""
     actual_values = asdict(actual)
     name, value = next(i for i in asdict(expected).items() if i[1] != actual_values[i[0]])
     if isinstance(value, Struct) and isinstance(actual_values[name], Struct):
-        return describe_difference(value, actual_values[name], worker_name)
-    return f"{name} mismatch: rank 0 has {value!r}, {worker_name} has {actual_values[name]!r}"
+        return describe_difference(value, actual_values[name], worker_name, expected_name)
+    return (
+        f"{name} mismatch: {expected_name} has {value!r}, {worker_name} has {actual_values[name]!r}"
+    )
 
 
 class Membership:

@@ -6,9 +6,10 @@ decision. Network threads answer, so the decision never waits for a training ste
 """
 
 import threading
+from collections.abc import Mapping
 from concurrent.futures import Future
+from typing import Any, Protocol
 
-from exactstream.coordination.membership import Membership
 from exactstream.coordination.messages import RunSettings, StopDecision, StopProposal, StopQuery
 from exactstream.errors import CoordinationError
 from exactstream.threads import wait_for_result
@@ -52,10 +53,17 @@ class StopParticipant:
             self._decision.set_result(step)
 
 
+class Recipients(Protocol):
+    @property
+    def members(self) -> Mapping[int, object]: ...
+
+    def send_message(self, worker: int, message: Any) -> None: ...
+
+
 class StopCollector:
     """Chooses the step after which all workers stop, in the coordinator."""
 
-    def __init__(self, settings: RunSettings, membership: Membership, timeout_seconds: float):
+    def __init__(self, settings: RunSettings, membership: Recipients, timeout_seconds: float):
         self._settings = settings
         self._membership = membership
         self._timeout_seconds = timeout_seconds
@@ -73,6 +81,10 @@ class StopCollector:
     def query_worker(self, worker: int) -> None:
         if self._query_time is not None and worker in self._missing_workers:
             self._membership.send_message(worker, StopQuery())
+
+    def repeat_decision(self, worker: int) -> None:
+        if self._query_time is not None and not self._missing_workers:
+            self._membership.send_message(worker, StopDecision(self._stop_step))
 
     def close_worker(self, worker: int) -> None:
         """A worker that closed without a proposal saves no checkpoint, so no other one stops."""
@@ -95,4 +107,4 @@ class StopCollector:
             self._stop_step = None if step is None else max(self._stop_step, step)
         if not self._missing_workers and self._query_time is not None:
             for other in self._membership.members:
-                self._membership.send_message(other, StopDecision(self._stop_step))
+                self.repeat_decision(other)

@@ -134,10 +134,6 @@ class GroupCheckpoints(CheckpointQuorum):
         if self._has_ended:
             self.end()
 
-    def add_next_blocks(self, message: NextBlocks) -> None:
-        self._next_blocks.add_blocks(message)
-        self._next_blocks.advance_to_item(self._get_log().start_item)
-
     def close_member(self, member_index: int) -> None:
         self.close_worker(member_index)
 

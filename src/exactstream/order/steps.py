@@ -167,7 +167,7 @@ class AssembledRounds:
     occupied_slots: range | IntArray  # Of all ranks, and not yet in a step.
 
 
-def _get_min_item_count(settings: JobSettings, step: int) -> int:
+def get_min_item_count(settings: JobSettings, step: int) -> int:
     """Return the fewest items with which `step` is delivered."""
     return settings.get_batch_size(step) if settings.drop_last else 1
 
@@ -180,7 +180,7 @@ def compute_release_round(
 ) -> int:
     """Return the most rounds that a rank needs confirmed to take the steps before `boundary`."""
     next_step = get_next_step(omitted_steps, boundary.step)
-    return -(-(boundary.slot + _get_min_item_count(settings, next_step)) // split_count)
+    return -(-(boundary.slot + get_min_item_count(settings, next_step)) // split_count)
 
 
 def _count_max_rank_items(slots: IntArray, split_count: int, world_size: int) -> tuple[int, bool]:
@@ -243,7 +243,7 @@ class StepBuilder:
         step = self._next_step
         missing_count = self._settings.get_batch_size(step) - self.pending_item_count
         following_step = get_next_step(self._omitted_steps, step + 1)
-        lookahead_count = missing_count + _get_min_item_count(self._settings, following_step)
+        lookahead_count = missing_count + get_min_item_count(self._settings, following_step)
         return missing_count if lookahead_count <= min_remaining_count else lookahead_count
 
     def count_rank_items(self) -> int:
@@ -273,7 +273,7 @@ class StepBuilder:
         self, next_epoch: int, slot: int, cursors: CursorSnapshot, phase_index: int
     ) -> None:
         """Build the epoch's last step, whose boundary is the start of phase `phase_index`."""
-        has_step = self.pending_item_count >= _get_min_item_count(self._settings, self._next_step)
+        has_step = self.pending_item_count >= get_min_item_count(self._settings, self._next_step)
         batch_size = self._settings.get_batch_size(self._next_step)
         step = self._build_step(min(batch_size, self.pending_item_count) if has_step else 0)
         dropped = self._build_step(self.pending_item_count)

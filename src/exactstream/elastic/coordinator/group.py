@@ -1,0 +1,260 @@
+"""A started group: its members' plans, checkpoints, stop requests and departures."""
+
+import time
+from typing import Any
+
+from msgspec.structs import replace
+
+from exactstream.checkpoint.status import RunStatus
+from exactstream.coordination.messages import (
+    CursorReport,
+    DependencyResult,
+    ErrorDescription,
+    RunSettings,
+    StopProposal,
+)
+from exactstream.coordination.stopping import StopCollector
+from exactstream.elastic.checkpoints import GroupCheckpoints
+from exactstream.elastic.coordinator.plan_stream import PlanStream
+from exactstream.elastic.coordinator.plans import StepPlanner
+from exactstream.elastic.coordinator.production import Production
+from exactstream.elastic.coordinator.steps import StepCutter
+from exactstream.elastic.coordinator.workers import Worker
+from exactstream.elastic.messages import (
+    Consumption,
+    Dismissal,
+    GroupEnd,
+    GroupEvent,
+    GroupJoin,
+    PlanReceipt,
+    PlanRequest,
+    Position,
+    ReceiptRequest,
+)
+from exactstream.errors import GroupError
+from exactstream.options import TimeoutOptions
+from exactstream.order.batch_sizes import apply_world_size
+
+UNKNOWN_ITEM = -1  # As a position's `item_number`, while the log has not reached its step.
+
+
+class Group:
+    """A member is identified by `replica_index * world_size + rank`.
+
+    Attributes:
+        members: The workers that are still in the group.
+        checkpoints: Set by the creator.
+    """
+
+    checkpoints: GroupCheckpoints
+
+    def __init__(
+        self,
+        run_number: int,
+        settings: RunSettings,
+        join: GroupJoin,
+        members: dict[int, Worker],
+        production: Production,
+        position: Position,
+        timeouts: TimeoutOptions,
+        now: float,
+    ) -> None:
+        """`position` is that of `join.step`, or the last one in the log."""
+        job, world_size = apply_world_size(settings.job, join.world_size), join.world_size
+        self.run_number = run_number
+        self.settings = replace(settings, job=job, world_size=world_size)
+        self.members = members
+        self.production = production
+        self.first_position = position
+        if position.step != join.step:
+            self.first_position = Position(position.lineage_id, join.step, UNKNOWN_ITEM)
+        self._group_id, self._timeout_seconds = join.group_id, join.timeout_seconds
+        self._all_members = list(members.values())
+        self._indices = {worker.worker_id: index for index, worker in members.items()}
+        self._leave_times = dict.fromkeys(self.settings.list_missing_workers(members), now)
+        self._cutter = StepCutter(
+            job,
+            production.log,
+            position,
+            join.step,
+            production.omitted_steps,
+            production.skipped_steps,
+        )
+        self._planner = StepPlanner(production, world_size, settings.balance)
+        self.stream = PlanStream(
+            job,
+            production,
+            self._cutter,
+            self._planner,
+            world_size,
+            dict.fromkeys(members, join.step),
+            self.send_message,
+        )
+        self._stop_collector = StopCollector(self.settings, self, timeouts.checkpoint_seconds)
+        self._held_reports: list[tuple[int, CursorReport | DependencyResult]] = []
+        self._farewell_steps: dict[int, int] = {}  # Until the `Dismissal`.
+        self._receipt_steps = dict.fromkeys(members, join.step)
+        self._requested_receipt_step = join.step
+        self._has_new_receipts = False
+
+    def find_index(self, worker: Worker) -> int | None:
+        index = self._indices.get(worker.worker_id)
+        return index if index is not None and self.members.get(index) is worker else None
+
+    def send_message(self, worker: int, message: Any) -> None:
+        if member := self.members.get(worker):
+            member.link.send_message(GroupEvent(self.run_number, message))
+
+    def handle_message(self, index: int, message: object, now: float) -> None:
+        if isinstance(message, Consumption):
+            self.stream.add_consumption(index, message)
+        elif isinstance(message, PlanRequest):
+            self.stream.request_step(index, message.step)
+        elif isinstance(message, PlanReceipt):
+            if index in self._receipt_steps:
+                self._receipt_steps[index], self._has_new_receipts = message.stop_step, True
+        elif isinstance(message, StopProposal):
+            self._stop_collector.add_proposal(index, message.step, now)
+        elif isinstance(message, CursorReport | DependencyResult):
+            self._held_reports.append((index, message))
+            self._pass_reports(now)
+
+    def can_readmit(self, worker: Worker) -> bool:
+        return self._indices.get(worker.worker_id, -1) in self._leave_times
+
+    def readmit_member(self, worker: Worker) -> None:
+        """Continue with a member on its new connection, after its `GroupStart`."""
+        index = self._indices[worker.worker_id]
+        del self._leave_times[index]
+        self.members[index] = worker
+        self._all_members.append(worker)
+        self.production.readmit_worker(worker)
+        self.stream.repeat_plans(index, worker.hello.next_plan_step)
+        self._stop_collector.query_worker(index)
+        self._stop_collector.repeat_decision(index)
+        if self._farewell_steps:
+            self.send_message(index, ReceiptRequest(self._requested_receipt_step))
+
+    def remove_member(self, worker: Worker, now: float) -> None:
+        """Unless it has only disconnected, it does not return."""
+        if (index := self.find_index(worker)) is None:
+            return
+        del self.members[index]
+        self._farewell_steps.pop(index, None)
+        self._has_new_receipts = True
+        end_step = self.stream.end_step
+        if not (worker.is_closing and end_step is not None):
+            self._leave_times[index] = now
+        if worker.is_connected or worker.is_closing:
+            del self._indices[worker.worker_id]
+            self._close_member(index)
+
+    def add_farewell(self, index: int, step: int) -> None:
+        """Dismiss the member once the others no longer need it for the steps before `step`."""
+        self._farewell_steps[index] = step
+        self._close_member(index)
+        if step > self._requested_receipt_step:
+            self._requested_receipt_step = step
+            for other in self._receipt_steps:
+                self.send_message(other, ReceiptRequest(step))
+
+    def advance(self, now: float) -> bool:
+        """Return whether it should be called again at once."""
+        has_planned = self.checkpoints.are_samples_stored and self.stream.advance()
+        self._pass_reports(now)
+        self.checkpoints.advance(now)
+        failure = self.production.failure
+        if failure and self.stream.is_blocked and self._is_blocked_by(failure.stop_item):
+            raise failure.error.to_error()
+        return has_planned
+
+    def dismiss_members(self, coordinator_id: str) -> None:
+        """The host of the coordinator also waits for the checkpoints."""
+        if not (self._farewell_steps and self._has_new_receipts):
+            return
+        received_step = min(
+            (step for index, step in self._receipt_steps.items() if index in self.members),
+            default=self._requested_receipt_step,
+        )
+        self._has_new_receipts = False
+        for index, step in list(self._farewell_steps.items()):
+            hosted = self.members[index].hello.hosted
+            if hosted and hosted.address.coordinator_id == coordinator_id:
+                self._has_new_receipts |= not self.checkpoints.is_idle
+                if not self.checkpoints.is_idle:
+                    continue
+            if step <= received_step:
+                del self._farewell_steps[index]
+                self.members[index].link.send_message(Dismissal())
+
+    def find_timeout(self, now: float) -> Exception | None:
+        cutoff_time = now - self._timeout_seconds
+        missing = [index for index, left in self._leave_times.items() if left < cutoff_time]
+        missing += (i for i, worker in self.members.items() if worker.receive_time < cutoff_time)
+        if missing:
+            return GroupError(
+                f"group {self._group_id!r} has lacked {self.settings.describe_workers(missing)} "
+                f"for timeout_seconds={self._timeout_seconds:g}"
+            )
+        timeout = self._stop_collector.find_timeout(now)
+        return GroupError(str(timeout)) if timeout else None
+
+    def has_live_member(self, now: float) -> bool:
+        cutoff_time = now - self._timeout_seconds
+        return any(
+            worker.is_connected and not worker.is_closing and worker.receive_time >= cutoff_time
+            for worker in self._all_members
+        )
+
+    def create_status(self, now: float) -> RunStatus:
+        steps = self.stream.consumed_steps.values() or [self.first_position.step]
+        get_ranks = self.settings.get_ranks
+        return RunStatus(
+            run_number=self.run_number,
+            time=time.time(),
+            world_size=self.settings.world_size,
+            min_step=min(steps),
+            max_step=max(steps),
+            slowest_ranks=[],
+            stalled_ranks=[],
+            awaited_ranks=[],
+            disconnected_ranks=get_ranks(self._leave_times),
+            closed_ranks=get_ranks(i for i, worker in self.members.items() if worker.is_closing),
+            pending_checkpoints=self.checkpoints.list_pending(now),
+            error=None,
+            consumed_step=max(steps),
+        )
+
+    def describe_awaited(self) -> str:
+        if not self.stream.is_blocked:
+            return ""
+        awaited = self._planner.awaited_ownerships
+        worker = awaited[-1].worker if awaited else self.production.find_awaited_worker()
+        if not worker:
+            return "an owner for the splits of a lost worker"
+        return f"the step log, or the owner of a split on {worker.hello.host_name}"
+
+    def end(self, error: BaseException) -> None:
+        message = GroupEnd(self.run_number, ErrorDescription.from_error(error))
+        for index, worker in self.members.items():
+            worker.link.send_message(Dismissal() if index in self._farewell_steps else message)
+        self.checkpoints.end()
+
+    def _close_member(self, index: int) -> None:
+        self.stream.consumed_steps.pop(index, None)
+        self._receipt_steps.pop(index, None)
+        self._has_new_receipts = True
+        self._stop_collector.close_worker(index)
+        self.checkpoints.close_member(index)
+
+    def _pass_reports(self, now: float) -> None:
+        if self._held_reports and (first := self._cutter.first_position):
+            for index, message in self._held_reports:
+                if isinstance(message, CursorReport) and message.slot == UNKNOWN_ITEM:
+                    message = replace(message, slot=first.item_number)
+                self.checkpoints.handle_message(index, message, now)
+            self._held_reports.clear()
+
+    def _is_blocked_by(self, failed_item: int) -> bool:
+        cutter = self._cutter
+        return failed_item < cutter.position.item_number + cutter.count_awaited_items()

@@ -1,0 +1,126 @@
+"""The requests between a group's completion and its start: the start record and the log."""
+
+from bisect import bisect_left
+from concurrent.futures import Future
+
+from exactstream.checkpoint.resumption import ResumePoint
+from exactstream.elastic.coordinator.log_replica import LogReplica
+from exactstream.elastic.coordinator.workers import PendingGroup, fail_join
+from exactstream.elastic.group_log import GroupLog, GroupRecord
+from exactstream.elastic.messages import Position
+from exactstream.errors import CheckpointError, ConfigurationError, GroupError
+from exactstream.order.state import JobSettings
+from exactstream.step_log.log import StepLog
+
+
+def refuse_other_settings(group: PendingGroup) -> bool:
+    """Fail all joins if a member has other arguments than the coordinator. Survivors can go on."""
+    deviating = [(w, join) for w, join in group.joins.values() if w.settings_difference]
+    for worker, _ in deviating:
+        fail_join(worker, ConfigurationError(worker.settings_difference))
+    if deviating:
+        worker, join = deviating[0]
+        has_survivor = any(join.last_run_number for _, join in group.joins.values())
+        message = f"rank {join.rank} has other arguments: {worker.settings_difference}"
+        group.fail_joins(GroupError(message) if has_survivor else ConfigurationError(message))
+    return bool(deviating)
+
+
+class GroupStarter:
+    """Finds the position of a complete group in the log.
+
+    Attributes:
+        record: Set once the start record's append has ended.
+    """
+
+    def __init__(self, group: PendingGroup, job: JobSettings, point: ResumePoint) -> None:
+        """Raise `ConfigurationError` if the members' arguments identify no position."""
+        self.group = group
+        self.record: Future[GroupRecord] | None = None
+        self._last_run_number = max(join.last_run_number for _, join in group.joins.values())
+        self._step = step = group.first_join.step
+        self._point = point
+        self._has_read = self._has_loaded = False
+        self._item_number: int | None = None  # If a step number identifies no position.
+        assert point.lineage
+        position, is_resumed_step = group.position, step == point.state.step
+        if position and position.step != step:
+            raise ConfigurationError(f"position is that of step {position.step}, but step={step}")
+        self._expected = (
+            position if position and position.lineage_id == point.lineage.lineage_id else None
+        )
+        if not job.is_elastic:
+            return
+        if self._expected:
+            self._item_number = self._expected.item_number
+        elif is_resumed_step and (position or not step or not self._last_run_number):
+            self._item_number = point.item_number
+        elif not step:
+            self._item_number = 0
+        elif position:
+            raise ConfigurationError(
+                f"the position of step {step} is from another job, or from a run with other "
+                f"settings. This launch resumes at step {point.state.step}"
+            )
+        else:
+            raise ConfigurationError(
+                f"with ElasticBatchSize, step={step} identifies no rows. Pass "
+                "position=batch.next_position of the last trained batch, and keep it with the model"
+            )
+
+    def append_record(self, group_log: GroupLog) -> GroupRecord:
+        """This blocks on the store."""
+        join, last_run_number = self.group.first_join, self._last_run_number
+        return group_log.start_group(
+            join.world_size, join.step, last_run_number > 0, last_run_number, self._item_number
+        )
+
+    def set_record(self, record: Future[GroupRecord]) -> None:
+        self.record = record
+
+    def find_position(self, log: StepLog) -> Position | None:
+        """Return None unless `log` has the position."""
+        item_number = self._item_number
+        if item_number is None:
+            item_number = log.find_step_item(self._step)
+        if item_number is None or not log.start_item <= item_number <= log.head_item:
+            return None
+        if not item_number and self._step < log.find_item_step(0):
+            raise CheckpointError(f"step={self._step} precedes the job's last change of settings")
+        position = Position(log.lineage_id, self._step, item_number)
+        if self._expected and self._expected.step == self._step and self._expected != position:
+            raise ConfigurationError(f"position does not belong to step={self._step} of this job")
+        return position
+
+    def load_position(self, replica: LogReplica) -> Position | None:
+        """Return the position, or None while `replica` has to read. Repeat the call after that.
+
+        For a step beyond the log, return the last position in it.
+
+        Raises:
+            CheckpointError: The log does not have the position.
+        """
+        if replica.is_busy:
+            return None
+        if self._has_read and replica.error:
+            raise replica.error
+        if (log := replica.log) and replica.is_stale:
+            self._has_read = True
+            replica.read_segments()
+            return None
+        if log and (position := self.find_position(log)):
+            return position
+        if log and self._has_loaded:
+            steps = range(self._point.state.step, self._step)
+            is_behind = self._item_number is not None or log.find_step_item(self._step) is not None
+            if is_behind or not steps:
+                raise CheckpointError(f"the step log lacks the position of step {self._step}")
+            index = bisect_left(steps, True, key=lambda step: log.find_step_item(step) is None)
+            self._step, self._has_loaded = steps[max(0, index - 1)], False
+            return self.load_position(replica)
+        self._has_read = self._has_loaded = True
+        if self._item_number is None:
+            replica.load_log(step=self._step)
+        else:
+            replica.load_log(item_number=self._item_number)
+        return None

@@ -1,0 +1,390 @@
+"""The groups that one coordinator leads, and its readiness to take over from another."""
+
+import logging
+import math
+from collections import deque
+from collections.abc import Mapping
+from concurrent.futures import Future
+from functools import partial
+from typing import Any
+
+from exactstream.checkpoint.resumption import ResumePoint
+from exactstream.checkpoint.status import RunStatus
+from exactstream.coordination.log_writer import SubmitTask
+from exactstream.coordination.messages import ErrorDescription, Liveness, RunSettings
+from exactstream.elastic.checkpoints import GroupCheckpoints
+from exactstream.elastic.coordinator.group import Group
+from exactstream.elastic.coordinator.group_start import GroupStarter, refuse_other_settings
+from exactstream.elastic.coordinator.log_replica import LogReplica
+from exactstream.elastic.coordinator.production import Production
+from exactstream.elastic.coordinator.standbys import Standbys
+from exactstream.elastic.coordinator.workers import PendingGroup, Worker, broadcast_message
+from exactstream.elastic.group_log import GroupLog
+from exactstream.elastic.messages import (
+    Dismissal,
+    Farewell,
+    GroupEnd,
+    GroupRequest,
+    GroupStart,
+    OwnerReport,
+    Position,
+)
+from exactstream.errors import (
+    CheckpointLocationLostError,
+    ConfigurationError,
+    GroupError,
+    RolledBackError,
+    RunSupersededError,
+    StorageError,
+)
+from exactstream.options import TimeoutOptions
+from exactstream.order.events import Message
+
+_TIMER_SECONDS = 0.1
+_FOLLOW_SECONDS = 1.0  # How often a standby reads the new records and segments.
+_FENCE_SECONDS = 5.0
+_FINAL_ERRORS = (RolledBackError, RunSupersededError, CheckpointLocationLostError)
+
+logger = logging.getLogger(__name__)
+
+
+class Leadership:
+    """Starts complete groups one at a time. Each one ends the previous.
+
+    Attributes:
+        error: What has ended the launch for good.
+    """
+
+    def __init__(
+        self,
+        coordinator_id: str,
+        settings: RunSettings,
+        timeouts: TimeoutOptions,
+        group_log: GroupLog,
+        workers: Mapping[int, Worker],
+        submit_task: SubmitTask,
+        submit_log_task: SubmitTask,
+    ) -> None:
+        self.error: BaseException | None = None
+        self.group: Group | None = None
+        self.production: Production | None = None
+        self._coordinator_id = coordinator_id
+        self._settings = settings
+        self._timeouts = timeouts
+        self._group_log = group_log
+        self._workers = workers
+        self._submit_task = submit_task
+        self._submit_log_task = submit_log_task
+        self._launch: tuple[ResumePoint, LogReplica] | None = None
+        self._is_reading_launch = self._is_checking_log = False
+        self._complete_groups: deque[PendingGroup] = deque()
+        self._starter: GroupStarter | None = None
+        self._standbys = Standbys(coordinator_id)
+        self._last_group: Group | None = None
+        self._run_numbers: set[int] = set()  # Of all groups that it has led.
+        self._end_error: BaseException | None = None  # Of `_last_group`.
+        self._host_item = 0  # The latest position that a worker has reported.
+        self._timer_time = self._check_time = self._standby_time = -math.inf
+        self._read_launch()
+
+    def add_group(self, group: PendingGroup) -> None:
+        self._complete_groups.append(group)
+
+    def record_position(self, item_number: int) -> None:
+        self._host_item = item_number if item_number > 0 else self._host_item
+
+    def describe_awaited(self) -> str:
+        return self.group.describe_awaited() if self.group else ""
+
+    def handle_message(self, worker: Worker, message: Message, now: float) -> None:
+        group, index = self.group, self.group.find_index(worker) if self.group else None
+        try:
+            if isinstance(message, OwnerReport) and self.production:
+                self.production.handle_report(worker, message)
+            elif isinstance(message, GroupRequest):
+                if group and index is not None and message.run_number == group.run_number:
+                    group.handle_message(index, message.message, now)
+            elif isinstance(message, Farewell):
+                worker.is_closing = True
+                if group and index is not None:
+                    group.add_farewell(index, 0 if message.error else message.step)
+                else:
+                    worker.link.send_message(Dismissal())
+        except Exception as error:
+            self._end_launch(error)
+
+    def remove_member(self, worker: Worker, now: float) -> None:
+        if self.group:
+            self.group.remove_member(worker, now)
+
+    def remove_worker(self, worker: Worker, now: float) -> None:
+        self.remove_member(worker, now)
+        if self.production:
+            self.production.remove_worker(worker, now)
+
+    def cancel_membership(self, worker: Worker) -> None:
+        """The worker stopped waiting for its join while the `GroupStart` was on its way."""
+        if self.group and (index := self.group.find_index(worker)) is not None:
+            name = self.group.settings.describe_workers([index])
+            self._end_group(GroupError(f"{name} stopped waiting for the group to start"))
+
+    def readmit_worker(self, worker: Worker) -> None:
+        """Answer a member on a new connection. Its ownerships ended with the previous one."""
+        group, run_number = self.group, worker.hello.run_number
+        if run_number not in self._run_numbers:
+            return
+        if group and run_number == group.run_number and group.can_readmit(worker):
+            worker.run_number = run_number
+            worker.link.send_message(self._create_start(group, 0, [], None))
+            group.readmit_member(worker)
+        else:
+            error = self.error or self._end_error or GroupError("a newer group has started")
+            worker.link.send_message(GroupEnd(run_number, ErrorDescription.from_error(error)))
+
+    def move_splits_from(self, worker: Worker) -> None:
+        if self.production:
+            self.production.move_splits_from(worker)
+
+    def get_liveness(self, now: float) -> Liveness:
+        is_live = self.production and self._last_group and self._last_group.has_live_member(now)
+        return Liveness.LIVE if is_live else Liveness.ENDED
+
+    def create_status(self, now: float) -> RunStatus | None:
+        return self.group.create_status(now) if self.group else None
+
+    def advance(self, now: float) -> bool:
+        try:
+            self._advance_start(now)
+            if production := self.production:
+                production.advance(
+                    now, is_awaited=bool(self.group and self.group.stream.is_blocked)
+                )
+            has_work = bool(self.group and self.group.advance(now))
+            if self.group:
+                self.group.dismiss_members(self._coordinator_id)
+            if now >= self._timer_time + _TIMER_SECONDS:
+                self._timer_time = now
+                self._check_timers(now)
+            return has_work
+        except Exception as error:
+            self._end_launch(error)
+            return False
+
+    def _check_timers(self, now: float) -> None:
+        if self.group and (timeout := self.group.find_timeout(now)):
+            self._end_group(timeout)
+        if self.group and now >= self._standby_time:
+            self._standby_time = now + _FOLLOW_SECONDS
+            self._standbys.update_hosts([w for _, w in sorted(self.group.members.items())], now)
+        if self.error or self._starter or not self._launch:
+            return
+        replica = self._launch[1]
+        if self.production and replica.error and not isinstance(replica.error, StorageError):
+            raise replica.error
+        interval_seconds = _FENCE_SECONDS if self.production else _FOLLOW_SECONDS
+        if now < self._check_time + interval_seconds:
+            return
+        self._check_time = now
+        if not self._is_checking_log:
+            self._is_checking_log = True
+            task = self._group_log.check_fence if self.production else self._group_log.follow_log
+            self._submit_task(task, partial(self._finish_check, self._last_group))
+        if not (self.production or replica.is_busy):
+            replica.follow_chain(self._host_item or self._launch[0].item_number)
+
+    def _finish_check(self, checked_group: Group | None, future: Future[Any]) -> None:
+        self._is_checking_log = False
+        error = future.exception()
+        is_outdated = isinstance(error, GroupError) and checked_group is not self._last_group
+        if self.production and error and not is_outdated:
+            self._handle_fence_error(error)
+
+    def _handle_fence_error(self, error: BaseException) -> None:
+        if isinstance(error, _FINAL_ERRORS):
+            self._end_launch(error)
+        elif isinstance(error, GroupError):  # The workers keep their pipelines for the new leader.
+            self._end_group(error)
+            self.production = None
+
+    def _fail_group(self, run_number: int, error: Exception) -> None:
+        if isinstance(error, GroupError):
+            if self._last_group and self._last_group.run_number == run_number and not self._starter:
+                self._handle_fence_error(error)
+        else:
+            self._end_launch(error)
+
+    def _end_group(self, error: BaseException) -> None:
+        if group := self.group:
+            self.group, self._end_error = None, error
+            group.end(error)
+
+    def _end_launch(self, error: BaseException) -> None:
+        if not self.error:
+            logger.debug("The launch has ended", exc_info=error)
+            self.error, self.production = error, None
+            broadcast_message(
+                self._workers.values(), GroupEnd(0, ErrorDescription.from_error(error))
+            )
+            self._end_group(error)
+
+    def _read_launch(self) -> None:
+        self._launch, self._is_reading_launch = None, True
+        self._submit_task(self._group_log.read_launch, self._finish_reading)
+
+    def _finish_reading(self, future: Future[ResumePoint]) -> None:
+        self._is_reading_launch = False
+        if not (error := future.exception()):
+            point = future.result()
+            assert point.lineage
+            if not point.replay:
+                self._launch = point, LogReplica(point.lineage, self._submit_log_task)
+                return
+            error = ConfigurationError(
+                "the step log lacks the steps of skip_steps, so they must be replayed. Start the "
+                "job once without elastic=True, or run `exactstream rollback --cancel-skips`"
+            )
+        while self._complete_groups:
+            self._complete_groups.popleft().fail_joins(error)
+
+    def _advance_start(self, now: float) -> None:
+        while self._complete_groups and not self._starter:
+            if self.error:
+                self._complete_groups.popleft().fail_joins(self.error)
+            elif self._launch:
+                self._request_start(self._complete_groups.popleft(), *self._launch)
+            else:
+                if not self._is_reading_launch:
+                    self._read_launch()
+                return
+        if not (starter := self._starter):
+            return
+        try:
+            if self.error:
+                raise self.error
+            position = self._find_position(starter)
+        except Exception as error:
+            if starter.record or self.error:
+                self._fail_start(starter, error)
+            return
+        if position and starter.record:
+            self._starter = None
+            self._start_group(starter, position, now)
+
+    def _request_start(self, group: PendingGroup, point: ResumePoint, replica: LogReplica) -> None:
+        if len(group.list_waiting_workers()) < group.member_count:
+            group.fail_joins(GroupError("a member has left before the group could start"))
+            return
+        if refuse_other_settings(group):
+            return
+        try:
+            self._starter = starter = GroupStarter(group, self._group_log.job, point)
+        except ConfigurationError as error:
+            group.fail_joins(error)
+            return
+        replica.is_stale |= not self.production
+        self._submit_task(partial(starter.append_record, self._group_log), starter.set_record)
+
+    def _find_position(self, starter: GroupStarter) -> Position | None:
+        assert self._launch
+        replica = self._launch[1]
+        if starter.record and not starter.record.result().is_continuation and self.production:
+            self._end_group(GroupError("a newer group has started"))
+            self.production, replica.is_stale = None, True
+        if self.production and (position := starter.find_position(self.production.log)):
+            return position
+        if self.production:  # The log in memory is replaced, which the present group would notice.
+            if not starter.record:
+                return None
+            self._end_group(GroupError("a newer group has started"))
+            self.production = None
+        return starter.load_position(replica)
+
+    def _fail_start(self, starter: GroupStarter, error: BaseException) -> None:
+        self._starter = None
+        if starter.record and not starter.record.exception():
+            self._end_group(GroupError("a newer group has started"))
+        elif starter.record and starter.record.exception() is error:
+            if isinstance(error, _FINAL_ERRORS):
+                self._end_launch(error)
+            elif isinstance(error, GroupError):  # The checkpoint to resume has changed.
+                self._end_group(error)
+                self.production = None
+                self._complete_groups.appendleft(starter.group)
+                self._read_launch()
+                return
+        starter.group.fail_joins(error)
+
+    def _start_group(self, starter: GroupStarter, position: Position, now: float) -> None:
+        assert self._launch and starter.record
+        (point, replica), join = self._launch, starter.group.first_join
+        run_number, members = (
+            starter.record.result().run_number,
+            starter.group.list_waiting_workers(),
+        )
+        self._end_group(GroupError(f"group {join.group_id!r} has replaced this one"))
+        is_takeover = not self.production
+        production = self.production or Production(self._group_log.job, point, replica, position)
+        self.production = production
+        production.start_group(run_number, list(members.values()), position, now)
+        if is_takeover:
+            production.adopt_holdings(list(members.values()))
+        self.group = self._last_group = group = Group(
+            run_number, self._settings, join, members, production, position, self._timeouts, now
+        )
+        self._run_numbers.add(run_number)
+        group.checkpoints = GroupCheckpoints(
+            self._group_log,
+            run_number,
+            join.world_size,
+            self._settings.replica_count,
+            self._timeouts,
+            lambda: production.log,
+            production.auditor,
+            self._submit_task,
+            group.send_message,
+            partial(self._fail_group, run_number),
+            production.next_blocks,
+        )
+        logged_item = production.log.head_item if is_takeover else None
+        for worker in members.values():
+            assert worker.join
+            numbers = [ownership.number for ownership in production.table.list_ownerships(worker)]
+            start = self._create_start(
+                group,
+                worker.join.join_number,
+                numbers,
+                logged_item,
+                is_new=not worker.join.last_run_number,
+            )
+            worker.link.send_message(start)
+            worker.join, worker.run_number, worker.receive_time = None, run_number, now
+        group.stream.update_window()
+        if is_takeover:
+            production.send_phases()
+        for worker in members.values():
+            if worker.hello.is_departing:
+                production.move_splits_from(worker)
+        self._standby_time, self._check_time = now + _FOLLOW_SECONDS / 2, now
+        logger.info("Run %d starts at step %d on %d ranks", run_number, join.step, join.world_size)
+
+    def _create_start(
+        self,
+        group: Group,
+        join_number: int,
+        numbers: list[int],
+        logged_item: int | None,
+        *,
+        is_new: bool = False,
+    ) -> GroupStart:
+        production = group.production
+        return GroupStart(
+            join_number,
+            group.run_number,
+            self._coordinator_id,
+            group.first_position,
+            production.log.split_count,
+            production.source_names,
+            numbers,
+            logged_item,
+            production.empty_state if is_new else None,
+        )

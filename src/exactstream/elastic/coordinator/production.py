@@ -1,0 +1,376 @@
+"""The leader's work with the owners: it covers every split, and logs their reports."""
+
+import itertools
+import logging
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from operator import attrgetter
+
+import numpy as np
+from msgspec.structs import replace
+
+from exactstream.checkpoint.resumption import ResumePoint
+from exactstream.elastic.audit import GroupAuditor
+from exactstream.elastic.checkpoints import NextBlockTable
+from exactstream.elastic.coordinator.log_replica import LogReplica
+from exactstream.elastic.coordinator.offers import OfferPool
+from exactstream.elastic.coordinator.ownerships import Deal, OpenMinimum, Ownership, OwnershipTable
+from exactstream.elastic.coordinator.phases import MergedPlanner
+from exactstream.elastic.coordinator.workers import Worker, broadcast_message
+from exactstream.elastic.messages import (
+    Grant,
+    HoldingUpdate,
+    ItemOffer,
+    NextBlocks,
+    OwnerFailure,
+    OwnerReport,
+    PhaseEnd,
+    PhaseSummary,
+    Position,
+    Window,
+)
+from exactstream.exchange.messages import PeerAddress
+from exactstream.order.events import AuditorEvent, Progress, SlotReport
+from exactstream.order.planner import check_bad_row_count
+from exactstream.order.state import JobSettings, JobState
+from exactstream.step_log.builder import SegmentBuilder
+from exactstream.step_log.reports import select_phase_change
+
+# The workers of a machine disconnect at nearly the same time, and should get none of its splits.
+_LOSS_DELAY_SECONDS = 0.03
+# With fewer workers left, it is more likely that the coordinator is cut off. A new group decides.
+_MIN_REMAINING_SHARE = 1 / 8
+_SEGMENT_SECONDS = 2.0  # Between two segments, while the log is ahead of the offers.
+_RETRY_SECONDS = 0.5
+_REBALANCE_SECONDS = 1.0
+_REBALANCED_SHARE = 1 / 32  # Of the splits, each time. Each costs a request per source.
+_MAX_ADOPTED_LAG_STEPS = 64  # Beyond the log's lead. A new pipeline gets there sooner.
+
+logger = logging.getLogger(__name__)
+
+
+class Production:
+    """Lasts through all groups that one coordinator leads in a row.
+
+    Attributes:
+        failure: Of the pipelines for some split, on two workers or on the only one.
+    """
+
+    def __init__(
+        self, job: JobSettings, point: ResumePoint, replica: LogReplica, position: Position
+    ) -> None:
+        assert replica.log
+        self.log = log = replica.log
+        self.table = OwnershipTable(log.split_count, self._handle_limit)
+        self.offers = OfferPool(log, self.table.by_number)
+        self.auditor = GroupAuditor(job, point.state, self._send_audit_event)
+        self.window = Window(0, 0, 0)
+        self.addresses: dict[int, PeerAddress] = {}  # By worker ID.
+        self.failure: OwnerFailure | None = None
+        self.source_names = tuple(point.state.phase.settings_by_name)
+        self.empty_state = point.state.select_splits([])
+        self.omitted_steps = point.state.omitted_steps
+        self.skipped_steps = [range(*s) for s in point.entry.skipped_steps] if point.entry else []
+        self._job = job
+        self._point = point
+        self._replica = replica
+        self._position = position  # No consumer needs an earlier item.
+        self._builder = SegmentBuilder(log)
+        self._least_reported = OpenMinimum(self.table, attrgetter("reported_item"))
+        self._planner = self._create_planner()
+        self._sent_progress = self._planner.progress
+        self._segment_number = log.next_segment_number
+        self._empty_segment_key: object = None  # The arguments that last gave no segment.
+        self._workers: list[Worker] = []  # Those of the last group.
+        self._failed_workers: set[Worker] = set()
+        self._failure_counts: Counter[int] = Counter()  # By split ID.
+        self._next_number = 0
+        self._deal_time = self._segment_time = self._rebalance_time = 0.0
+        self.next_blocks = NextBlockTable()
+        self.next_blocks.add_blocks(NextBlocks(point.item_number, point.state.resume_blocks))
+
+    def start_group(
+        self, run_number: int, workers: list[Worker], position: Position, now: float
+    ) -> None:
+        """Revoke the ownerships of other workers, and of those that have missed a `GroupStart`."""
+        following = {w for w in workers if w.join and w.join.last_run_number == w.run_number}
+        for worker in self.table.list_owners():
+            if worker not in following:
+                self.table.revoke_worker(worker)
+        if position.item_number < self._position.item_number:
+            self.table.unchecked_splits.update(range(self.log.split_count))
+        self._workers, self._position, self._next_number = workers, position, run_number << 32
+        self._deal_time, self._rebalance_time = now, now + _REBALANCE_SECONDS
+        self._failed_workers.clear()
+        self._failure_counts.clear()
+        self.addresses = {w.worker_id: w.hello.exchange_address for w in workers}
+
+    def adopt_holdings(self, workers: list[Worker]) -> None:
+        """Take over the pipelines of earlier leaders. Of two that overlap, the newer one stays."""
+        log, position = self.log, self._position
+        lag_count = _MAX_ADOPTED_LAG_STEPS * self._job.get_batch_size(position.step)
+        min_item = max(log.start_item, 2 * position.item_number - log.head_item - lag_count)
+        holdings = [(holding, w) for w in workers if w.join for holding in w.join.holdings]
+        for holding, worker in sorted(holdings, key=lambda pair: -pair[0].ownership_number):
+            ownership = Ownership(
+                holding.ownership_number,
+                worker,
+                np.array(holding.split_ids, np.int64),
+                holding.start_item,
+                holding.stop_item,
+                holding.phase_index,
+                is_confirmed=False,
+            )
+            last_item = holding.stop_item or holding.start_item
+            is_in_log = min_item <= holding.start_item and last_item <= log.head_item
+            is_needed = ownership.stop_bound > position.item_number
+            if is_in_log and is_needed and not self.table.has_overlap(ownership):
+                self._add_ownership(ownership)
+
+    def set_window(self, window: Window, position: Position) -> None:
+        """`position` is a step boundary in the log, before which no consumer needs an item."""
+        self._position = position
+        if window != self.window:
+            if window.released_item > self.window.released_item:
+                self.table.release_items(window.released_item)
+                self.offers.release_items(window.released_item)
+            self.window = window
+            broadcast_message(self.table.list_owners(), window)
+        self.next_blocks.advance_to_item(position.item_number)
+
+    def send_phases(self) -> None:
+        """Bring all owners up to date with the log's phases and the planner's progress."""
+        for ownership in self.table.by_number.values():
+            self._send_logged_phases(ownership)
+        self._sent_progress = self._planner.progress
+        broadcast_message(self.table.list_owners(), self._sent_progress)
+
+    def readmit_worker(self, worker: Worker) -> None:
+        self._workers = [worker if w.worker_id == worker.worker_id else w for w in self._workers]
+
+    def remove_worker(self, worker: Worker, now: float) -> None:
+        if self.table.list_ownerships(worker):
+            self.table.revoke_worker(worker)
+            self._deal_time = now + _LOSS_DELAY_SECONDS
+
+    def handle_report(self, worker: Worker, report: OwnerReport) -> None:
+        """A revoked ownership's reports have no effect."""
+        for message in report.messages:
+            ownership = self.table.by_number.get(report.ownership_number)
+            if not ownership or ownership.worker is not worker:
+                break
+            if isinstance(message, HoldingUpdate):
+                self._confirm_holding(ownership, message)
+            elif not ownership.is_confirmed:
+                continue
+            elif isinstance(message, ItemOffer):
+                self.offers.add_offer(ownership, message)
+            elif isinstance(message, SlotReport):
+                if ownership.stop_item is None:
+                    self._builder.add_report(ownership.number, None, message)
+                    ownership.reported_item = message.stop_item
+            elif isinstance(message, Progress):
+                self._planner.check_progress(message)
+                ownership.progress = message
+                if message.phase_index > self.log.last_phase_index:
+                    self._replica.is_stale = True
+            elif isinstance(message, PhaseSummary):
+                ownership.summary = message
+            elif isinstance(message, NextBlocks):
+                self.next_blocks.add_blocks(message)
+            elif isinstance(message, OwnerFailure):
+                self._handle_failure(ownership, message)
+            else:
+                self.auditor.handle_event(ownership.number, message)
+
+    def move_splits_from(self, worker: Worker) -> None:
+        """Have others supply the items that `worker` has not yet been asked to offer."""
+        if any(not (w.hello.is_departing or w.is_closing) for w in self._list_usable_workers()):
+            for ownership in self.table.list_ownerships(worker):
+                stop_item = min(self.window.offer_stop_item, self.log.head_item)
+                self.table.limit_ownership(ownership, stop_item)
+
+    def find_awaited_worker(self) -> Worker | None:
+        """Return an owner that holds back the log."""
+        ownership = self._planner.find_awaited_ownership() or self._least_reported.find_lowest()
+        return ownership.worker if ownership else None
+
+    def advance(self, now: float, *, is_awaited: bool) -> None:
+        """`is_awaited` says that a consumer has asked for a step that cannot be planned yet."""
+        if self._segment_number != self.log.next_segment_number:
+            self._handle_segments()
+        if now >= self._rebalance_time:
+            self._rebalance_time = now + _REBALANCE_SECONDS
+            self._rebalance_splits()
+        if self.table.unchecked_splits and now >= self._deal_time:
+            self._deal_gaps(now, is_awaited)
+        self.auditor.check_timers(now)
+        self._planner.advance()
+        if self._planner.progress != self._sent_progress:
+            self._sent_progress = self._planner.progress
+            broadcast_message(self.table.list_owners(), self._sent_progress)
+        if not self._replica.is_busy and self.auditor.are_samples_checked:
+            self._extend_log(now)
+
+    def _create_planner(self) -> MergedPlanner:
+        planner = MergedPlanner(
+            self._job, self.log, self._position, self.table, lambda: self.auditor.is_idle
+        )
+        planner.handle_segment()
+        return planner
+
+    def _handle_segments(self) -> None:
+        log, planner = self.log, self._planner
+        self._segment_number = log.next_segment_number
+        last_index, own = log.last_phase_index, planner.unlogged_phase
+        has_phases = last_index > planner.progress.phase_index
+        if has_phases and not (own and own == log.get_phase(last_index)):
+            self._planner = self._create_planner()  # Another coordinator has written them.
+        else:
+            planner.handle_segment()
+        if has_phases:
+            self.send_phases()
+        self._replica.release_items(self.window.released_item)
+
+    def _send_logged_phases(self, ownership: Ownership) -> None:
+        log = self.log
+        while ownership.phase_index < log.last_phase_index:
+            ownership.phase_index = index = ownership.phase_index + 1
+            logged, previous = log.get_phase(index), log.get_phase_before(index)
+            change = select_phase_change(logged, previous, ownership.split_ids.tolist())
+            ownership.send_order(PhaseEnd(index, logged.requests, change))
+
+    def _extend_log(self, now: float) -> None:
+        log, planner, replica = self.log, self._planner, self._replica
+        if replica.error and now < self._segment_time + _RETRY_SECONDS:
+            return
+        if replica.is_stale:
+            self._segment_time = now
+            replica.read_segments()
+            return
+        phase, least = planner.unlogged_phase, self._least_reported.find_lowest()
+        is_urgent = phase or planner.is_finished or log.head_item < self.window.offer_stop_item
+        if log.end_item is not None or not (
+            is_urgent or now >= self._segment_time + _SEGMENT_SECONDS
+        ):
+            return
+        stop_item = max(log.head_item, least.reported_item if least else 0)
+        key = (stop_item, planner.confirmed_round, bool(phase), log.next_segment_number)
+        if (phase or stop_item > log.head_item) and key != self._empty_segment_key:
+            if segment := self._builder.create_segment(
+                stop_item, planner.confirmed_round, [phase] if phase else []
+            ):
+                self._segment_time = now
+                self._check_bad_row_counts()
+                replica.append_segment(segment)
+            else:
+                self._empty_segment_key = key
+
+    def _check_bad_row_counts(self) -> None:
+        if self._planner.unlogged_phase:
+            state = self._create_state(self.log.head_item)
+            for source, count in zip(state.phase.sources, state.bad_row_counts, strict=True):
+                check_bad_row_count(self._job, source.settings, source.epoch, count)
+
+    def _list_usable_workers(self) -> list[Worker]:
+        return [w for w in self._workers if w.is_connected and w not in self._failed_workers]
+
+    def _list_recipients(self) -> list[Worker]:
+        workers = self._list_usable_workers()
+        return [w for w in workers if not (w.hello.is_departing or w.is_closing)] or workers
+
+    def _rebalance_splits(self) -> None:
+        """Move splits at the log's head, where no item has been built twice or is needed soon."""
+        log, workers = self.log, self._list_recipients()
+        is_stable = all(w.is_connected and not (w.join or w.is_closing) for w in self._workers)
+        if workers and is_stable and not self._planner.is_finished:
+            split_count = math.ceil(_REBALANCED_SHARE * log.split_count)
+            if log.head_item >= self.window.offer_stop_item and not self.table.unchecked_splits:
+                self.table.limit_surplus(workers, log.head_item, split_count)
+
+    def _deal_gaps(self, now: float, is_awaited: bool) -> None:
+        workers = self._list_recipients()
+        is_cut_off = len(self._list_usable_workers()) < _MIN_REMAINING_SHARE * len(self._workers)
+        is_ending = any(w.is_closing and not w.hello.is_departing for w in self._workers)
+        if is_cut_off or not workers or (is_ending and not is_awaited):
+            self._deal_time = now + _LOSS_DELAY_SECONDS
+            return
+        if len(workers) > self.log.split_count:  # Then the first of each machine get the splits.
+            counts: defaultdict[str, Iterator[int]] = defaultdict(itertools.count)
+            workers.sort(key=lambda worker: next(counts[worker.hello.host_name]))
+        states: dict[int, JobState] = {}
+        for deal in list(self.table.deal_gaps(self._position.item_number, workers)):
+            if deal.start_item != self.log.end_item:
+                if deal.start_item not in states:
+                    states[deal.start_item] = self._create_state(deal.start_item)
+                self._grant_splits(deal, states[deal.start_item])
+
+    def _create_state(self, item_number: int) -> JobState:
+        """The step number is an estimate. An owner's steps only carry its items."""
+        step, item_count = self._position.step, item_number - self._position.item_number
+        state = self.log.create_state(
+            item_number, step + item_count // self._job.get_batch_size(step)
+        )
+        return replace(
+            state,
+            samples=self._point.state.samples,
+            resume_blocks=self.next_blocks.copy_blocks()
+            if item_number <= self.window.offer_stop_item
+            else {},
+            listed_error_types=self._point.state.listed_error_types,
+            pending_skip_rows=(),
+        )
+
+    def _grant_splits(self, deal: Deal, state: JobState) -> None:
+        worker, start_item = deal.worker, deal.start_item
+        if not self.table.list_ownerships(worker):
+            worker.link.send_message(self.window)
+            worker.link.send_message(self._sent_progress)
+        self._next_number += 1
+        split_ids, phase_index = np.array(deal.split_ids), self.log.find_phase_index(start_item)
+        ownership = Ownership(
+            self._next_number, worker, split_ids, start_item, deal.stop_item, phase_index
+        )
+        state = state.select_splits(deal.split_ids)
+        ownership.send_order(Grant(deal.split_ids, state, start_item, deal.stop_item, phase_index))
+        self._add_ownership(ownership)
+        self._send_logged_phases(ownership)
+
+    def _add_ownership(self, ownership: Ownership) -> None:
+        hello = ownership.worker.hello
+        self.table.add_ownership(ownership)
+        self.auditor.add_owner(ownership.number, hello.worker_id, hello.host_name)
+
+    def _handle_limit(self, ownership: Ownership, has_ended: bool) -> None:
+        self._builder.remove_owner(ownership.number)
+        if has_ended:
+            self.auditor.remove_owner(ownership.number)
+
+    def _confirm_holding(self, ownership: Ownership, update: HoldingUpdate) -> None:
+        ownership.is_confirmed = True
+        stop_bound = math.inf if update.stop_item is None else update.stop_item
+        first_item = max(ownership.start_item, self._position.item_number)
+        if stop_bound < ownership.stop_bound or update.start_item > first_item:
+            self.table.limit_ownership(ownership, 0)
+        ownership.start_item = max(ownership.start_item, update.start_item)
+
+    def _handle_failure(self, ownership: Ownership, failure: OwnerFailure) -> None:
+        """The cause may be that worker's machine, so one other worker tries the splits."""
+        split_ids, worker = ownership.split_ids.tolist(), ownership.worker
+        if failure.stop_item >= ownership.stop_bound:
+            return
+        self._failure_counts.update(split_ids)
+        has_other = any(other is not worker for other in self._list_usable_workers())
+        if has_other and all(self._failure_counts[split_id] < 2 for split_id in split_ids):
+            logger.warning(
+                "Splits move away from a worker on %s: %s", worker.hello.host_name, failure.error
+            )
+            self._failed_workers.add(worker)
+            self.table.limit_ownership(ownership, min(failure.stop_item, self.log.head_item))
+        elif not self.failure or failure.stop_item < self.failure.stop_item:
+            self.failure = failure
+
+    def _send_audit_event(self, number: int, event: AuditorEvent) -> None:
+        if ownership := self.table.by_number.get(number):
+            ownership.send_order(event)

@@ -1,0 +1,180 @@
+"""The workers that are connected to a coordinator, and the groups that they ask to join."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from exactstream.coordination.messages import ErrorDescription, format_ranks
+from exactstream.elastic.links import Link
+from exactstream.elastic.messages import GroupJoin, Hello, JoinFailure, Position
+from exactstream.errors import GroupError
+from exactstream.order.events import Message
+
+_MAX_FAILED_GROUP_COUNT = 64
+
+
+@dataclass(eq=False, slots=True)
+class Worker:
+    """One connection of a worker. A reconnect creates another.
+
+    Attributes:
+        settings_difference: Empty if its settings match the coordinator's, and None until known.
+        join: Until it is cancelled or answered.
+        join_number: That of its last join.
+        run_number: That of the last `GroupStart` on this connection.
+    """
+
+    link: Link
+    hello: Hello
+    receive_time: float
+    settings_difference: str | None = None
+    join: GroupJoin | None = None
+    join_number: int = -1
+    run_number: int = 0
+    is_connected: bool = True
+    is_closing: bool = False
+
+    @property
+    def worker_id(self) -> int:
+        return self.hello.worker_id
+
+
+def broadcast_message(workers: Iterable[Worker], message: Message) -> None:
+    for worker in workers:
+        worker.link.send_message(message)
+
+
+@dataclass(eq=False)
+class PendingGroup:
+    """The joins of one `group_id`, by `replica_index * world_size + rank`."""
+
+    first_join: GroupJoin
+    member_count: int
+    joins: dict[int, tuple[Worker, GroupJoin]] = field(default_factory=dict)
+    position: Position | None = None
+    has_requested_host: bool = False
+    _missing_description: str | None = None
+
+    @property
+    def is_complete(self) -> bool:
+        return len(self.joins) == self.member_count
+
+    def list_waiting_workers(self) -> dict[int, Worker]:
+        """Return those that have neither cancelled their joins nor disconnected."""
+        return {
+            index: worker
+            for index, (worker, join) in sorted(self.joins.items())
+            if worker.join and worker.join.join_number == join.join_number
+        }
+
+    def find_leader_id(self) -> str | None:
+        """Return the coordinator that leads this complete group, unless no member hosts one."""
+        hosted = [
+            (-h.priority, join.rank, join.replica_index, h.address.coordinator_id)
+            for worker, join in self.joins.values()
+            if (h := worker.hello.hosted)
+        ]
+        return min(hosted)[-1] if hosted else None
+
+    def describe_missing(self) -> str:
+        if self._missing_description is None:
+            missing = set(range(self.member_count)) - self.joins.keys()
+            ranks = sorted({index % self.first_join.world_size for index in missing})
+            self._missing_description = f"rank{'s' * (len(ranks) > 1)} {format_ranks(ranks):.400}"
+        return self._missing_description
+
+    def add_join(self, worker: Worker, join: GroupJoin) -> None:
+        """Raise `GroupError` if `join` contradicts an earlier one."""
+        first, index = self.first_join, _get_member_index(join)
+        values = {
+            "world_size": (first.world_size, join.world_size),
+            "step": (first.step, join.step),
+            "position": (self.position or join.position, join.position or self.position),
+        }
+        prefix = f"the members of group {join.group_id!r} disagree:"
+        for name, (expected, actual) in values.items():
+            if expected != actual:
+                raise GroupError(
+                    f"{prefix} rank {join.rank} has {name}={actual}, another has {expected}"
+                )
+        if index in self.joins:
+            hosts = f"{self.joins[index][0].hello.host_name} and {worker.hello.host_name}"
+            raise GroupError(f"{prefix} two workers have rank={join.rank}, on {hosts}")
+        self.joins[index], self.position = (worker, join), self.position or join.position
+        self._missing_description = None
+
+    def remove_join(self, worker: Worker, join: GroupJoin) -> None:
+        if self.joins.get(index := _get_member_index(join), (None,))[0] is worker:
+            del self.joins[index]
+            self._missing_description = None
+
+    def fail_joins(self, error: BaseException) -> None:
+        for worker in self.list_waiting_workers().values():
+            fail_join(worker, error)
+
+
+def _get_member_index(join: GroupJoin) -> int:
+    return join.replica_index * join.world_size + join.rank
+
+
+def fail_join(worker: Worker, error: BaseException) -> None:
+    if join := worker.join:
+        worker.join = None
+        worker.link.send_message(JoinFailure(join.join_number, ErrorDescription.from_error(error)))
+
+
+class JoinTable:
+    """Collects joins until their group is complete.
+
+    Attributes:
+        complete_groups: By group ID, in the order of their completion.
+    """
+
+    def __init__(self, replica_count: int) -> None:
+        self.complete_groups: dict[str, PendingGroup] = {}
+        self._replica_count = replica_count
+        self._groups: dict[str, PendingGroup] = {}
+        # The error for each member that arrives late, and the IDs of the workers that have it.
+        self._failures: dict[str, tuple[GroupError, set[int]]] = {}
+
+    def add_join(self, worker: Worker, join: GroupJoin) -> None:
+        self.remove_join(worker)
+        worker.join, group_id = join, join.group_id
+        if failure := self._failures.get(group_id):
+            if worker.worker_id not in failure[1]:
+                failure[1].add(worker.worker_id)
+                fail_join(worker, failure[0])
+                return
+            del self._failures[group_id]  # The trainer repeats the join with the same ID.
+        if not (group := self._groups.get(group_id)):
+            group = PendingGroup(join, join.world_size * self._replica_count)
+            self._groups[group_id] = group
+        try:
+            group.add_join(worker, join)
+        except GroupError as error:
+            worker_ids = {worker.worker_id, *(w.worker_id for w, _ in group.joins.values())}
+            self._failures[group_id] = error, worker_ids
+            if len(self._failures) > _MAX_FAILED_GROUP_COUNT:
+                del self._failures[next(iter(self._failures))]
+            self.take_group(group_id).fail_joins(error)
+            fail_join(worker, error)
+        else:
+            if group.is_complete:
+                self.complete_groups[group_id] = group
+
+    def remove_join(self, worker: Worker) -> None:
+        join, worker.join = worker.join, None
+        if join and (group := self._groups.get(join.group_id)):
+            group.remove_join(worker, join)
+            if not group.is_complete:
+                self.complete_groups.pop(join.group_id, None)
+            if not group.joins:
+                del self._groups[join.group_id]
+
+    def take_group(self, group_id: str) -> PendingGroup:
+        self.complete_groups.pop(group_id, None)
+        return self._groups.pop(group_id)
+
+    def describe_awaited(self, join: GroupJoin) -> str:
+        if not (group := self._groups.get(join.group_id)):
+            return "the checkpoint location"
+        return "a coordinator" if group.is_complete else group.describe_missing()
