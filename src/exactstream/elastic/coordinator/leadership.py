@@ -9,7 +9,7 @@ from functools import partial
 from typing import Any
 
 from exactstream.checkpoint.resumption import ResumePoint
-from exactstream.checkpoint.status import RunStatus
+from exactstream.checkpoint.status import STATUS_SECONDS, RunStatus, write_run_status
 from exactstream.coordination.log_writer import SubmitTask
 from exactstream.coordination.messages import ErrorDescription, Liveness, RunSettings
 from exactstream.elastic.checkpoints import GroupCheckpoints
@@ -84,7 +84,7 @@ class Leadership:
         self._run_numbers: set[int] = set()  # Of all groups that it has led.
         self._end_error: BaseException | None = None  # Of `_last_group`.
         self._host_item = 0  # The latest position that a worker has reported.
-        self._timer_time = self._check_time = self._standby_time = -math.inf
+        self._timer_time = self._check_time = self._standby_time = self._status_time = -math.inf
         self._read_launch()
 
     def add_group(self, group: PendingGroup) -> None:
@@ -176,6 +176,10 @@ class Leadership:
         if self.group and now >= self._standby_time:
             self._standby_time = now + _FOLLOW_SECONDS
             self._standbys.update_hosts([w for _, w in sorted(self.group.members.items())], now)
+        if self.group and now >= self._status_time:
+            self._status_time = math.inf
+            task = partial(write_run_status, self._group_log.store, self.group.create_status(now))
+            self._submit_task(task, partial(self._finish_status, now))
         if self.error or self._starter or not self._launch:
             return
         replica = self._launch[1]
@@ -191,6 +195,9 @@ class Leadership:
             self._submit_task(task, partial(self._finish_check, self._last_group))
         if not (self.production or replica.is_busy):
             replica.follow_chain(self._host_item or self._launch[0].item_number)
+
+    def _finish_status(self, start_time: float, _future: Future[None]) -> None:
+        self._status_time = start_time + STATUS_SECONDS
 
     def _finish_check(self, checked_group: Group | None, future: Future[Any]) -> None:
         self._is_checking_log = False

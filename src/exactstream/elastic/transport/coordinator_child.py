@@ -8,7 +8,6 @@ import os
 import socket
 from collections.abc import Callable
 from concurrent.futures import Future
-from importlib import import_module
 from typing import Any, cast
 
 from exactstream.checkpoint.run_log import ResumePoint
@@ -27,6 +26,7 @@ from exactstream.coordination.messages import (
 )
 from exactstream.coordination.transport.event_loop import SupervisedLoop, submit_blocking_task
 from exactstream.coordination.transport.log_transfer import LogReceiver
+from exactstream.elastic.coordinator import GroupCoordinator
 from exactstream.elastic.messages import CoordinatorAddress
 from exactstream.elastic.transport.socket_link import LinkToWorker, LinkWriter, SocketLink
 from exactstream.errors import CoordinationError
@@ -227,4 +227,4 @@ def serve_coordinator(link: Link, create_coordinator: Callable[..., Any]) -> Non
 
 def run_coordinator(link: Link) -> None:
     """The main function of the process."""
-    serve_coordinator(link, import_module("exactstream.elastic.coordinator").GroupCoordinator)
+    serve_coordinator(link, GroupCoordinator)
