@@ -178,8 +178,8 @@ class Leadership:
             self._standbys.update_hosts([w for _, w in sorted(self.group.members.items())], now)
         if self.group and now >= self._status_time:
             self._status_time = math.inf
-            task = partial(write_run_status, self._group_log.store, self.group.create_status(now))
-            self._submit_task(task, partial(self._finish_status, now))
+            write = partial(write_run_status, self._group_log.store, self.group.create_status(now))
+            self._submit_task(write, partial(self._finish_status, now))
         if self.error or self._starter or not self._launch:
             return
         replica = self._launch[1]
