@@ -18,6 +18,7 @@ from exactstream.index.recovery import open_builds
 from exactstream.index.takedown import erase_content
 from exactstream.index.takedown_record import compute_record_key, encode_record
 from exactstream.index.takedown_scope import OriginalFile, TakedownScope, select_scope
+from exactstream.index.takedown_tasks import TakedownTasks
 from exactstream.index.tombstone_list import add_tombstones, read_tombstones, write_mirrors
 from exactstream.order.state import BadRow
 from exactstream.storage import Location, StorageOptions, Store, open_store
@@ -73,7 +74,8 @@ def remove_copies(
 
     The data files are not touched, and all row IDs and checkpoints stay valid. Every job on this
     index must then exclude those rows; one that does can keep running. Later shuffled copies omit
-    them too. If the call is interrupted, repeat it.
+    them too. If the call is interrupted, repeat it. Calls with the same rows share the work, on any
+    machines, and each finishes what a killed one has left.
 
     Args:
         index_location: The index that holds the copies.
@@ -131,10 +133,11 @@ def remove_copies(
             state = add_tombstones(store, state, scope.tombstones, scope.unidentified_paths)
             if log.append_state(state):
                 break
+        tasks = resources.enter_context(closing(TakedownTasks(store, scope.takedown)))
         with end_takedown_on_exit(log, scope.takedown):
             write_mirrors(store, state)
             names, prefixes = erase_content(
-                store, storage_options, scope.tombstones, scope.manifests
+                store, storage_options, scope.tombstones, scope.manifests, tasks
             )
             if builds and checkpoint_stores and (tombstones := read_tombstones(store, state)):
                 record = encode_record(builds[0], tombstones)
@@ -147,6 +150,7 @@ def remove_copies(
                     checkpoint_store, scope, supersede
                 )
                 redacted_urls += urls
+        tasks.end_abandoned_calls([store, *checkpoint_stores])
         original_files, warnings = scope.find_original_files()
         unresolved_files = [
             (path, description)

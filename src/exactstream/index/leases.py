@@ -75,16 +75,17 @@ class Leases:
             self._prefixes[rank] = f"{LEASE_DIRECTORY}/{key}"
         return self._prefixes[rank]
 
-    def read_leases(self) -> None:
+    def read_leases(self, *, is_forced: bool = False) -> None:
         """Update what the other methods know, unless that is recent."""
-        if (start_time := time.monotonic()) - self._listing_time < self._lease_seconds / 10:
+        start_time = time.monotonic()
+        if start_time - self._listing_time < self._lease_seconds / 10 and not is_forced:
             return
         names, now = set(list_leases(self._store)), time.monotonic()
         self._renewal_times |= {name[:-_COUNTER_DIGIT_COUNT]: now for name in names - self._names}
         self._names, self._listing_time = names, start_time
         self._first_time = self._first_time or now
 
-    def _is_working(self, rank: int, progress_time: float) -> bool:
+    def is_working(self, rank: int, progress_time: float) -> bool:
         renewal_time = self._renewal_times.get(self._get_prefix(rank), self._first_time)
         return (
             self._listing_time - renewal_time <= self._lease_seconds
@@ -92,29 +93,39 @@ class Leases:
         )
 
     def iterate_orphans(
-        self, owners: Mapping[str, int], progress_time: float
+        self, owners: Mapping[str, int | None], progress_time: float
     ) -> Iterator[tuple[str, Callable[[], bool]]]:
         """Yield each unit that no other rank works on, with a function that tries to claim it.
 
         Args:
-            owners: The rank of each unit that may be unfinished, by its name.
+            owners: The rank of each unit that may be unfinished, by its name. A unit without one
+                is free until it is claimed.
             progress_time: The `time.monotonic` since which no task is known to have finished.
         """
-        working_ranks = {r for r in set(owners.values()) if self._is_working(r, progress_time)}
+        working_ranks = {
+            r for r in set(owners.values()) if r is not None and self.is_working(r, progress_time)
+        }
         for unit, owner in owners.items():
             if owner == self._rank:  # Its result was deleted since this rank ran it.
                 yield unit, lambda: True
             if owner in working_ranks or owner == self._rank:
                 continue
-            names = (f"{LEASE_DIRECTORY}/{compute_key(self._plan_key, unit, n)}" for n in count())
+            names = map(partial(self.get_name, unit), count())
             last_name = ""
             while (name := next(names)) in self._names:
                 last_name = name
             holder, claim_time = self._read_claim(last_name) if last_name else (-1, 0.0)
             if holder == self._rank:  # An earlier run has left it.
                 yield unit, lambda: True
-            elif holder < 0 or not self._is_working(holder, max(progress_time, claim_time)):
+            elif holder < 0 or not self.is_working(holder, max(progress_time, claim_time)):
                 yield unit, partial(self._create_claim, name)
+
+    def get_name(self, unit: str, number: int) -> str:
+        """Return the name of a unit's claim. Negative numbers are free for other uses."""
+        return f"{LEASE_DIRECTORY}/{compute_key(self._plan_key, unit, number)}"
+
+    def is_listed(self, name: str) -> bool:
+        return name in self._names
 
     def _read_claim(self, name: str) -> tuple[int, float]:
         if name not in self._holders:

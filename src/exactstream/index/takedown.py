@@ -1,8 +1,11 @@
 """Erases what an index location holds of the content of given files or rows."""
 
 import secrets
+import threading
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import closing, suppress
+from functools import partial
+from typing import NamedTuple
 
 from exactstream.errors import DataError, StorageError
 from exactstream.index import layout
@@ -13,8 +16,14 @@ from exactstream.index.recovery import recover_build
 from exactstream.index.scan import compute_key
 from exactstream.index.shuffled.objects import GroupManifest
 from exactstream.index.shuffled.repair import load_group_manifests, repair_block_table
-from exactstream.index.shuffled.tombstones import BlockTableError, GroupObjects, StoredRow
+from exactstream.index.shuffled.tombstones import (
+    BlockTableError,
+    GroupObjects,
+    StoredRow,
+    locate_file_rows,
+)
 from exactstream.index.sidecars import delete_unused_sidecars, list_sidecar_names
+from exactstream.index.takedown_tasks import TakedownTasks
 from exactstream.index.tombstone_list import (
     Tombstones,
     add_tombstones,
@@ -22,28 +31,56 @@ from exactstream.index.tombstone_list import (
     select_missing_tombstones,
     write_mirrors,
 )
+from exactstream.order.row_ranges import RowRanges
 from exactstream.storage import Location, StorageOptions, Store, open_store
 from exactstream.storage.remnants import clean_remnants
 from exactstream.threads import map_requests
 
-_CONCURRENT_OBJECT_COUNT = 4  # Each one is in a temporary file while it is rewritten.
+_CONCURRENT_OBJECT_COUNT = 4  # Of those that are whole in a temporary file.
+_THREADS_PER_REMOTE_OBJECT = 8  # A bucket's objects are mostly read and replaced in parts.
 _MAX_PASS_COUNT = 4  # One pass erases, and the next reads back. A concurrent upload adds both.
 # By object name, a hash of the version and the tombstones with which it was last read back.
 _VERIFIED_NAME = f"{layout.LOG_DIRECTORY}/verified"
 
 
-def _find_objects(
-    manifests: Sequence[GroupManifest], rows: Tombstones
-) -> dict[str, tuple[GroupObjects, int]]:
-    """Return the group and number of each object for `rows`, by name. It need not exist."""
+class _Target(NamedTuple):
+    """An object, which need not exist, and the IDs of some of its rows."""
+
+    objects: GroupObjects
+    number: int
+    rows: RowRanges
+
+
+def _find_objects(manifests: Sequence[GroupManifest], rows: Tombstones) -> dict[str, _Target]:
+    """Return the objects of `rows`, by name."""
     targets = {}
     for group, files in manifests:
         if any(file.file_id in rows for file in files):
-            objects = GroupObjects(group, files)
+            objects, group_rows = GroupObjects(group, files), locate_file_rows(files, rows)
             for number in range(group.object_count):
-                if objects.locate_tombstones(rows, number).row_count:
-                    targets[layout.get_copy_name(group.key, number)] = objects, number
+                if (object_rows := objects.select_object_rows(group_rows, number)).row_count:
+                    name = layout.get_copy_name(group.key, number)
+                    targets[name] = _Target(objects, number, object_rows)
     return targets
+
+
+def _count_threads(store: Store) -> int:
+    return _CONCURRENT_OBJECT_COUNT * (_THREADS_PER_REMOTE_OBJECT if store.is_remote else 1)
+
+
+def _erase_object(
+    store: Store,
+    options: StorageOptions | None,
+    targets: dict[str, _Target],
+    download_limit: threading.Semaphore,
+    name: str,
+) -> bool:
+    objects, number, rows = targets[name]
+    try:
+        return objects.erase_stored_rows(store, number, rows, download_limit)
+    except BlockTableError:
+        repair_block_table(store, options, name)
+        return objects.erase_stored_rows(store, number, rows, download_limit)
 
 
 def iterate_stored_rows(
@@ -53,7 +90,7 @@ def iterate_stored_rows(
     rows: Tombstones,
 ) -> Iterator[StoredRow]:
     """Yield those of `rows` that are not erased, from every copy in `store`."""
-    for name, (objects, number) in _find_objects(manifests, rows).items():
+    for name, (objects, number, _) in _find_objects(manifests, rows).items():
         try:
             yield from objects.iterate_stored_rows(store, number, rows)
         except BlockTableError:
@@ -75,21 +112,15 @@ def erase_copied_rows(
     if not (tombstones := read_tombstones(store)):
         return set()
     targets = _find_objects(load_group_manifests(store, options, known_manifests), tombstones)
-    rows = {name: o.locate_tombstones(tombstones, n).encode() for name, (o, n) in targets.items()}
+    rows = {name: target.rows.encode() for name, target in targets.items()}
     absent_version = secrets.token_hex(8)  # Without an ETag, no result outlasts this call.
 
     def list_keys() -> dict[str, str]:
         infos = store.list_object_versions(layout.COPY_DIRECTORY)
         return {n: compute_key(v or absent_version, rows[n]) for n, _, v in infos if n in rows}
 
-    def erase_object(name: str) -> bool:
-        objects, number = targets[name]
-        try:
-            return objects.erase_stored_rows(store, number)
-        except BlockTableError:
-            repair_block_table(store, options, name)
-            return objects.erase_stored_rows(store, number)
-
+    limit = threading.Semaphore(_CONCURRENT_OBJECT_COUNT)
+    erase_object = partial(_erase_object, store, options, targets, limit)
     stored: dict[str, str] = {}
     with suppress(FileNotFoundError, DataError):  # All objects are read instead.
         stored = layout.decode_object(store.read_object(_VERIFIED_NAME), dict[str, str], "")
@@ -100,7 +131,7 @@ def erase_copied_rows(
         if (pass_count := pass_count + 1) > _MAX_PASS_COUNT:
             raise _create_read_back_error(store, names)
         results = map_requests(
-            erase_object, names, is_concurrent=True, max_thread_count=_CONCURRENT_OBJECT_COUNT
+            erase_object, names, is_concurrent=True, max_thread_count=_count_threads(store)
         )
         for name, is_changed in zip(names, results, strict=True):
             verified[name] = "" if is_changed else keys[name]
@@ -122,6 +153,7 @@ def erase_content(
     options: StorageOptions | None,
     rows: Tombstones,
     known_manifests: Sequence[GroupManifest],
+    tasks: TakedownTasks,
 ) -> tuple[set[str], set[str]]:
     """Apply a takedown of `rows` that the log has recorded, and read the result back.
 
@@ -130,10 +162,13 @@ def erase_content(
     """
     # A concurrent build may have added groups before the tombstones were recorded.
     manifests = load_group_manifests(store, options, known_manifests)
-    names = set(_find_objects(manifests, rows))
+    names = set(targets := _find_objects(manifests, rows))
     prefixes = {*names, f"{layout.SIDECAR_DIRECTORY}/"}
-    clean_remnants(store, prefixes)  # No earlier upload can then complete after the read-back.
     stored_names = {info.name for info in store.list_objects(layout.COPY_DIRECTORY)}
+    limit = threading.Semaphore(_CONCURRENT_OBJECT_COUNT)
+    erase_object = partial(_erase_object, store, options, targets, limit)
+    tasks.run_tasks(erase_object, sorted(names), _count_threads(store))
+    clean_remnants(store, prefixes)  # No earlier upload can then complete after the read-back.
     names |= erase_copied_rows(store, options, manifests, names)
     # Only a finished build knows which rows a sidecar holds.
     sidecar_names = delete_unused_sidecars(store, options)

@@ -6,6 +6,7 @@ A job keeps these records in its checkpoint location. See journal/takedown-recor
 import logging
 from collections.abc import Hashable, Iterable, Sequence
 from contextlib import suppress
+from itertools import chain
 
 import msgspec
 import numpy as np
@@ -79,13 +80,18 @@ def encode_record(index: Index, tombstones: Tombstones) -> bytes:
     parts = select_file_rows(files, tombstones)
     whole_row_count = sum(f.row_count for f, rows in parts if rows.row_count == f.row_count)
     stride = max(1, -(-whole_row_count // _MAX_KEYED_ROW_COUNT))
-    chunks = [np.empty((0, KEY_COUNT), np.int64)]
+    chunks: dict[int, list[IntArray]] = {part.file.file_id: [] for part in parts}
     store = allow_optional_objects(index.index_store, ROOT_NAME)
-    for file, rows in parts:
+
+    def read_keys(part: FileRows) -> None:
+        file, rows = part
         with suppress(FileNotFoundError, DataError):  # Index versions before 4 have no keys.
             for _, chunk in iterate_file_keys(store, file.digest, rows):
-                chunks.append(chunk[::stride].copy() if rows.row_count == file.row_count else chunk)
-    keys = np.concatenate(chunks)
+                is_whole = rows.row_count == file.row_count
+                chunks[file.file_id].append(chunk[::stride].copy() if is_whole else chunk)
+
+    map_requests(read_keys, parts, is_concurrent=True)
+    keys = np.concatenate([np.empty((0, KEY_COUNT), np.int64), *chain(*chunks.values())])
     record = TakedownRecord(
         index.location,
         index.data_location,

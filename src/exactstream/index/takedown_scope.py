@@ -4,9 +4,8 @@ import os
 import secrets
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
-from contextlib import suppress
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, partial
 from itertools import permutations
 
 import numpy as np
@@ -29,6 +28,7 @@ from exactstream.index.takedown_search import VersionSearch, convert_to_ranges
 from exactstream.index.tombstone_list import Tombstones, merge_tombstones
 from exactstream.order.row_ranges import RowRanges
 from exactstream.storage import Location, StorageOptions, Store
+from exactstream.threads import map_requests
 
 _MAX_DESCRIBED_ROW_COUNT = 10
 
@@ -82,15 +82,22 @@ class TakedownScope:
     def find_original_files(self) -> tuple[list[OriginalFile], list[str]]:
         """Return the data files that have their indexed sizes, and warnings for the others."""
         originals, warnings = {}, {}
+        sizes: dict[str, int | None] = {}  # By URL, since builds share files.
         for build in self.builds:
+            files = [file for file in build.list_files() if file.file_id in self.tombstones]
+            urls = {file.path: f"{build.data_location}/{file.path}" for file in files}
             try:
-                for file in (f for f in build.list_files() if f.file_id in self.tombstones):
-                    url = f"{build.data_location}/{file.path}"
-                    with suppress(FileNotFoundError):
-                        if build.data_store.get_object_size(file.path) == file.size:
-                            originals[url] = file
-                        else:
-                            warnings[url] = f"{url} has changed, and may still hold the rows"
+                if paths := [path for path, url in urls.items() if url not in sizes]:
+                    store = build.data_store
+                    read_size, is_slow = partial(_read_size, store), store.has_high_latency
+                    results = map_requests(read_size, paths, is_concurrent=is_slow)
+                    sizes.update(zip(map(urls.__getitem__, paths), results, strict=True))
+                for file in files:
+                    size = sizes[url := urls[file.path]]
+                    if size == file.size:
+                        originals[url] = file
+                    elif size is not None:
+                        warnings[url] = f"{url} has changed, and may still hold the rows"
             except (ConfigurationError, StorageError) as error:
                 warnings[str(error)] = f"the original files were not checked: {error}"
         results = []
@@ -98,6 +105,13 @@ class TakedownScope:
             is_whole = (rows := self.tombstones[file.file_id]).row_count >= file.row_count
             results.append(OriginalFile(location, None if is_whole else _list_values(rows)))
         return results, [warning for url, warning in warnings.items() if url not in originals]
+
+
+def _read_size(store: Store, path: str) -> int | None:
+    try:
+        return store.get_object_size(path)
+    except FileNotFoundError:
+        return None
 
 
 def _list_values(ranges: RowRanges) -> list[int]:

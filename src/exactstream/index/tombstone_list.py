@@ -23,15 +23,21 @@ Tombstones = Mapping[int, RowRanges]
 _MIRROR_NAMES = (layout.TOMBSTONES_NAME, f"{layout.TOMBSTONES_NAME}-backup")
 
 
-def read_tombstones(store: Store, state: IndexState | None = None) -> dict[int, RowRanges]:
-    """Return the rows that no copy in `store` may hold, as of `state` or of the last record."""
+def read_tombstones(
+    store: Store, state: IndexState | None = None, file_ids: Collection[int] | None = None
+) -> dict[int, RowRanges]:
+    """Return the rows that no copy in `store` may hold, as of `state` or of the last record.
+
+    `file_ids` limits the result to those files.
+    """
     state = state or read_index_log(store).state
     if not state.tombstone_checksum:
-        return _read_mirror(store)
-    tombstones = _decode_list(_read_recorded_list(store, state))
+        return _read_mirror(store, file_ids)
+    recorded_list = _read_recorded_list(store, state)
+    tombstones = _decode_list(recorded_list, file_ids)
     # A mirror is longer after an earlier release's takedown, or in a copy without the log's end.
     with suppress(DataError):
-        tombstones = merge_tombstones(tombstones, _read_mirror(store))
+        tombstones = merge_tombstones(tombstones, _read_mirror(store, file_ids, recorded_list))
     return tombstones
 
 
@@ -77,9 +83,10 @@ def merge_tombstones(first: Tombstones, second: Tombstones) -> dict[int, RowRang
     return {**first, **second, **merged}
 
 
-def _decode_list(data: bytes) -> dict[int, RowRanges]:
+def _decode_list(data: bytes, file_ids: Collection[int] | None) -> dict[int, RowRanges]:
     encoded_rows = layout.decode_object(data, dict[int, bytes], layout.TOMBSTONES_NAME)
-    return {file_id: RowRanges.decode(rows) for file_id, rows in encoded_rows.items()}
+    selected_ids = encoded_rows if file_ids is None else encoded_rows.keys() & file_ids
+    return {file_id: RowRanges.decode(encoded_rows[file_id]) for file_id in selected_ids}
 
 
 def _read_recorded_list(store: Store, state: IndexState) -> bytes:
@@ -94,11 +101,15 @@ def _read_recorded_list(store: Store, state: IndexState) -> bytes:
     raise _create_damage_error(store, names)
 
 
-def _read_mirror(store: Store) -> dict[int, RowRanges]:
+def _read_mirror(
+    store: Store, file_ids: Collection[int] | None, known_list: bytes | None = None
+) -> dict[int, RowRanges]:
+    """The result is empty for a mirror that equals `known_list`."""
     damage = None
     for name in _MIRROR_NAMES:
         try:
-            return _decode_list(store.read_object(name))
+            data = store.read_object(name)
+            return {} if data == known_list else _decode_list(data, file_ids)
         except FileNotFoundError:
             continue
         except DataError as error:

@@ -63,20 +63,22 @@ def _clean_s3_remnants(
 
     def run_request(request: Callable[[], None]) -> None:
         try:
-            _send_request(store, request)
+            send_botocore_request(store, request)
         except StorageError as error:
             result.failures.add(str(error))
 
     functions = [record_versions, abort_uploads]
     with suppress(StorageError):  # The listing itself may be permitted.
         read_versioning = partial(client.get_bucket_versioning, Bucket=url.bucket)
-        if prefixes and "Status" not in _send_request(store, read_versioning):
+        if prefixes and "Status" not in send_botocore_request(store, read_versioning):
             functions.remove(record_versions)  # Versioning was never enabled.
     requests = [partial(function, prefix) for function in functions for prefix in prefixes]
     map_requests(run_request, requests, is_concurrent=True)
 
 
-def _send_request(store: RemoteStore, request: Callable[[], Any]) -> Any:
+def send_botocore_request(
+    store: RemoteStore, request: Callable[[], Any], verb: str = "list"
+) -> Any:
     """Call botocore with the store's retries. Its messages can quote a credential."""
     from botocore import exceptions
 
@@ -96,4 +98,4 @@ def _send_request(store: RemoteStore, request: Callable[[], Any]) -> Any:
             is_transient = is_network and not isinstance(error, exceptions.SSLError)
         raise (TransientError if is_transient else StorageError)(cause)
 
-    return store._run_with_retries("list", "", send_once)
+    return store._run_with_retries(verb, "", send_once)

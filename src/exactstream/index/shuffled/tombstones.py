@@ -4,8 +4,8 @@ A *tombstone* replaces a row's content. Its block keeps its offset and length, s
 fingerprint and all checkpoints stay valid, and a job can read either version of the object.
 """
 
-import shutil
-from collections.abc import Iterator, Sequence
+import threading
+from collections.abc import Callable, Iterator, Sequence
 from typing import IO, NamedTuple
 
 import numpy as np
@@ -19,11 +19,13 @@ from exactstream.index.shuffled.objects import BLOCK_TABLE_SUFFIX, unpack_block_
 from exactstream.index.subsets import compute_subset_chunks
 from exactstream.index.tombstone_list import Tombstones, read_tombstones
 from exactstream.order.row_ranges import RowRanges
-from exactstream.order.shuffle import IntArray
-from exactstream.storage import Store, open_object
-from exactstream.storage.temporary_file import open_temporary_file
+from exactstream.order.shuffle import IntArray, compute_offsets
+from exactstream.storage import Store
+from exactstream.storage.base import BYTES_PER_LATENCY
+from exactstream.storage.object_editor import ObjectEditor
 
-_DOWNLOAD_CHUNK_BYTES = 8 << 20
+_ReadRange = Callable[[int, int], bytes]
+_MAX_ATTEMPT_COUNT = 4  # Of an edit, while other writers replace the object.
 
 
 class StoredRow(NamedTuple):
@@ -66,37 +68,75 @@ class GroupObjects:
 
     def locate_tombstones(self, tombstones: Tombstones, object_number: int) -> RowRanges:
         """Return the IDs of the erased rows in one object."""
-        if not (rows := locate_file_rows(self.files, tombstones)).row_count:
+        return self.select_object_rows(locate_file_rows(self.files, tombstones), object_number)
+
+    def select_object_rows(self, rows: RowRanges, object_number: int) -> RowRanges:
+        if not rows.row_count:
             return rows
         object_rows = self.buckets.select_rows(self.group.list_buckets(object_number))
         return rows.subtract_rows(rows.subtract_rows(object_rows))
 
-    def erase_stored_rows(self, store: Store, object_number: int) -> bool:
-        """Atomically replace an object that lacks a recorded tombstone. Return whether it did."""
-        with open_temporary_file() as file:
-            if (table := self._download_object(store, object_number, file)) is None:
-                return False
-            return self.upload_object(store, object_number, file, table, is_stored=True)
+    def erase_stored_rows(
+        self, store: Store, object_number: int, rows: RowRanges, limit: threading.Semaphore
+    ) -> bool:
+        """Atomically replace an object if it holds any of `rows`. Return whether it did.
+
+        An upload overwrites the work of a takedown that began during it, so the list of tombstones
+        is read again. `limit` is the `download_limit` of `ObjectEditor`.
+        """
+        is_changed, failure_count = False, 0
+        while True:
+            try:
+                if (applied_rows := self._edit_object(store, object_number, rows, limit)) is None:
+                    return is_changed
+            except DataError as error:  # A read across a replacement looks like damage.
+                failure_count += 1
+                if isinstance(error, BlockTableError) or failure_count == _MAX_ATTEMPT_COUNT:
+                    raise
+                continue
+            is_changed, rows = True, self._read_tombstones(store, object_number)
+            if rows.is_subset(applied_rows):
+                return True
+
+    def _edit_object(
+        self, store: Store, object_number: int, rows: RowRanges, limit: threading.Semaphore
+    ) -> RowRanges | None:
+        """Return the rows that the uploaded object lacks, or None if it needs no change."""
+        if (opened := self._open_object(store, object_number, rows, limit)) is None:
+            return None
+        editor, table = opened
+        with editor:
+            if not any(self._select_blocks(store, object_number, editor.read_range, table, rows)):
+                return None
+            editor.start_editing()
+            # Two versions differ only in the blocks of this list, whose checksums are now checked.
+            rows = RowRanges.from_union([rows, self._read_tombstones(store, object_number)])
+            selected = self._select_blocks(store, object_number, editor.read_range, table, rows)
+            if _erase_rows(editor.file, selected):
+                editor.upload_changes()
+        return rows
 
     def iterate_stored_rows(
-        self, store: Store, object_number: int, rows: Tombstones
+        self, store: Store, object_number: int, tombstones: Tombstones
     ) -> Iterator[StoredRow]:
-        """Download an object, and yield those of `rows` whose content it holds."""
-        with open_temporary_file() as file:
-            if (table := self._download_object(store, object_number, file)) is None:
-                return
-            for block in self._select_blocks(store, object_number, file, table, rows):
+        """Yield those rows of `tombstones` whose content an object holds."""
+        rows = self.locate_tombstones(tombstones, object_number)
+        if (opened := self._open_object(store, object_number, rows, threading.Semaphore())) is None:
+            return
+        editor, table = opened
+        with editor:
+            for block in self._select_blocks(store, object_number, editor.read_range, table, rows):
                 for i in block.selected:
                     number, row_index, _ = block.row_table[:, i].tolist()
                     yield StoredRow(self.files[number].file_id, row_index, block.contents[i] or b"")
 
-    def _download_object(
-        self, store: Store, object_number: int, file: IO[bytes]
-    ) -> IntArray | None:
-        """Copy an object to `file`. Return its block table, or None if the object is absent."""
+    def _open_object(
+        self, store: Store, object_number: int, rows: RowRanges, limit: threading.Semaphore
+    ) -> tuple[ObjectEditor, IntArray] | None:
+        """Return an object and its block table, or None if the object is absent."""
         name = layout.get_copy_name(self.group.key, object_number)
         try:
-            size = store.get_object_size(name)
+            editor = ObjectEditor(store, name, limit)
         except FileNotFoundError:
             return None
         try:
@@ -104,61 +144,86 @@ class GroupObjects:
             table = unpack_block_table(layout.decode_object(data, list[bytes], name))
         except (FileNotFoundError, DataError) as error:
             raise BlockTableError(f"{store.location}/{name} has no intact block table") from error
-        with open_object(store, name, size) as stream:
-            shutil.copyfileobj(stream, file, _DOWNLOAD_CHUNK_BYTES)
-        return table
+        block_count = min(rows.row_count, len(table))
+        editor.is_sequential = (
+            store.has_high_latency and block_count * BYTES_PER_LATENCY > editor.size
+        )
+        return editor, table
+
+    def _read_tombstones(self, store: Store, object_number: int) -> RowRanges:
+        tombstones = read_tombstones(store, file_ids=[file.file_id for file in self.files])
+        return self.locate_tombstones(tombstones, object_number)
 
     def upload_object(
-        self, store: Store, object_number: int, file: IO[bytes], table: IntArray, is_stored: bool
-    ) -> bool:
-        """Store `file` with the recorded tombstones. If it `is_stored`, only a change is uploaded.
-
-        An upload overwrites the work of a takedown that began during it, so the list is read again.
-        Returns whether anything was uploaded.
-        """
-        is_uploaded = False
-        while self._erase_local_rows(store, object_number, file, table) or not is_stored:
-            file.flush()
-            store.upload_file(layout.get_copy_name(self.group.key, object_number), file.name)
-            is_stored = is_uploaded = True
-        return is_uploaded
-
-    def _erase_local_rows(
         self, store: Store, object_number: int, file: IO[bytes], table: IntArray
-    ) -> bool:
-        """Apply the recorded tombstones to an object in `file`. Return whether it has changed."""
-        compressor, is_changed = blocks.create_compressor(), False
-        for block in self._select_blocks(store, object_number, file, table, read_tombstones(store)):
-            for index in block.selected:
-                block.contents[index], block.row_table[2, index] = None, blocks.TOMBSTONE_SIZE
-            data = blocks.encode_block(block.contents, block.row_table, block.seed, compressor)
-            blocks.replace_block(file, block.start, block.data, data)
-            is_changed = True
-        return is_changed
-
-    def _select_blocks(
-        self, store: Store, object_number: int, file: IO[bytes], table: IntArray, rows: Tombstones
-    ) -> Iterator[_DecodedBlock]:
-        """Yield the blocks of the object in `file` that hold the content of any of `rows`."""
-        if not (row_ids := self.locate_tombstones(rows, object_number)).row_count:
-            return
+    ) -> None:
+        """Store a new object with the recorded tombstones, and again if the list has grown."""
 
         def read_range(start: int, stop: int) -> bytes:
             file.seek(start)
             return file.read(stop - start)
 
+        def erase_recorded_rows() -> bool:
+            rows = self._read_tombstones(store, object_number)
+            return _erase_rows(
+                file, self._select_blocks(store, object_number, read_range, table, rows)
+            )
+
+        is_stored = False
+        while erase_recorded_rows() or not is_stored:
+            file.flush()
+            store.upload_file(layout.get_copy_name(self.group.key, object_number), file.name)
+            is_stored = True
+
+    def _select_blocks(
+        self,
+        store: Store,
+        object_number: int,
+        read_range: _ReadRange,
+        table: IntArray,
+        rows: RowRanges,
+    ) -> Iterator[_DecodedBlock]:
+        """Yield the blocks that hold the content of any of `rows`. No other block is read."""
+        if not rows.row_count:
+            return
         name = layout.get_copy_name(self.group.key, object_number)
         first_bucket = self.group.list_buckets(object_number).start
-        offset = self.buckets.compute_bucket_offsets(np.array([first_bucket])).item()
-        extents = table[:, [pages.ROW_COUNT, pages.START, pages.SIZE]]
-        for row_count, start, size in extents.tolist():
-            seed = blocks.compute_block_seed(name, offset, row_count)
-            offset += row_count
-            block = read_range(start, start + size)
+        block_offsets = compute_offsets(table[:, pages.ROW_COUNT])
+        block_offsets += self.buckets.compute_bucket_offsets(np.array([first_bucket]))
+        row_offsets = np.sort(
+            self.buckets.find_offsets(rows.find_row_ids(np.arange(rows.row_count)))
+        )
+        expected_counts = np.diff(row_offsets.searchsorted(block_offsets))
+        if expected_counts.sum() != rows.row_count:
+            raise BlockTableError(f"the block table of {store.location}/{name} lacks rows")
+        for index in np.flatnonzero(expected_counts).tolist():
+            row_count, start, size = table[
+                index, [pages.ROW_COUNT, pages.START, pages.SIZE]
+            ].tolist()
+            seed = blocks.compute_block_seed(name, block_offsets.item(index), row_count)
+            if len(block := read_range(start, start + size)) < size:
+                raise blocks.create_copy_damage_error(store, name)
             if (frame := blocks.extract_frame(block, seed, read_range)) is None:
                 raise blocks.create_copy_damage_error(store, name, start)
             contents, row_table = blocks.decode_block(frame, row_count)
-            is_selected = row_ids.contains_rows(self.file_offsets[row_table[0]] + row_table[1])
+            is_selected = rows.contains_rows(self.file_offsets[row_table[0]] + row_table[1])
+            if is_selected.sum() != expected_counts[index]:  # The block names its own rows.
+                raise DataError(
+                    f"the block at byte {start} of {store.location}/{name} has other rows than its "
+                    "group's manifest gives it; delete the object and build the index again"
+                )
             selected = [i for i in is_selected.nonzero()[0].tolist() if contents[i] is not None]
             if selected:
                 yield _DecodedBlock(start, block, seed, contents, row_table, selected)
+
+
+def _erase_rows(file: IO[bytes], selected_blocks: Iterator[_DecodedBlock]) -> bool:
+    """Rewrite the blocks of the object in `file`. Return whether there were any."""
+    compressor, is_changed = blocks.create_compressor(), False
+    for block in selected_blocks:
+        for index in block.selected:
+            block.contents[index], block.row_table[2, index] = None, blocks.TOMBSTONE_SIZE
+        data = blocks.encode_block(block.contents, block.row_table, block.seed, compressor)
+        blocks.replace_block(file, block.start, block.data, data)
+        is_changed = True
+    return is_changed

@@ -112,7 +112,7 @@ class CopyTask(NamedTuple):
             # A takedown needs the table. The task counts as finished only with the object too.
             context.index_store.write_object(self.name, encode_object(pages.pack_columns(table)))
             # Erasing after encoding keeps the block lengths a function of the group's key.
-            objects.upload_object(context.index_store, number, file, table, is_stored=False)
+            objects.upload_object(context.index_store, number, file, table)
         return pages.pack_columns(table)
 
     def _iterate_batches(
