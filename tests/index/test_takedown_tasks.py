@@ -58,6 +58,7 @@ def create_index(location, text_bytes=20, **options):
 def index_location(request, tmp_path, monkeypatch):
     """Its group has 20 objects."""
     monkeypatch.setattr(groups, "MAX_BATCH_BYTES", 20_000)
+    monkeypatch.setattr(groups, "_MAX_OBJECT_COUNT", 20)
     is_remote = request.param == "remote"
     return create_index(request.getfixturevalue("bucket").url if is_remote else tmp_path)
 
@@ -108,6 +109,7 @@ def test_paused_call_is_overtaken_and_restores_no_row_of_a_later_takedown(
             remove_copies(index_location, paths=["2.jsonl.zst"])
         finally:
             paused.send_signal(signal.SIGCONT)
+        paused.communicate()
     assert paused.returncode == 0
     assert set(map(int, find_markers(index_location))) == set(range(ROW_COUNT // 3))
 

@@ -90,8 +90,8 @@ class TakedownScope:
                 if paths := [path for path, url in urls.items() if url not in sizes]:
                     store = build.data_store
                     read_size, is_slow = partial(_read_size, store), store.has_high_latency
-                    results = map_requests(read_size, paths, is_concurrent=is_slow)
-                    sizes.update(zip(map(urls.__getitem__, paths), results, strict=True))
+                    values = map_requests(read_size, paths, is_concurrent=is_slow)
+                    sizes.update(zip(map(urls.__getitem__, paths), values, strict=True))
                 for file in files:
                     size = sizes[url := urls[file.path]]
                     if size == file.size:

@@ -148,6 +148,7 @@ class S3Settings:
                 s3={"addressing_style": style},
                 retries={"mode": "standard", "total_max_attempts": max_attempt_count},
                 proxies=dict.fromkeys(["http", "https"], proxy_url) if proxy_url else None,
+                max_pool_connections=32,  # The threads of `map_requests`.
                 connect_timeout=self._timeout_seconds,
                 read_timeout=self._timeout_seconds,
                 signature_version=UNSIGNED if is_true(keys.get("skip_signature")) else None,
