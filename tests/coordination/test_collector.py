@@ -2,7 +2,7 @@
 
 from unittest.mock import PropertyMock, patch
 
-from exactstream.coordination import collector
+from exactstream.coordination import quorum
 from exactstream.coordination.auditor import TransformAuditor
 from exactstream.coordination.messages import CursorReport
 from exactstream.order.resume import create_initial_state
@@ -16,8 +16,8 @@ def test_reports_are_compared_once_while_a_checkpoint_waits_for_the_audit():
     for rank, boundary in enumerate(job.boundaries):
         report = CursorReport((0, 0), 0, 0, boundary.cursors.list_cursors(), [])
         job.collector.add_report(rank, report, 0)
-    compare_reports = collector.list_deviating_workers
-    with patch.object(collector, "list_deviating_workers", wraps=compare_reports) as spy:
+    compare_reports = quorum.list_deviating_workers
+    with patch.object(quorum, "list_deviating_workers", wraps=compare_reports) as spy:
         with patch.object(TransformAuditor, "is_idle", PropertyMock(return_value=False)):
             for _ in range(10):
                 assert not list(job.collector.take_merged())

@@ -47,7 +47,7 @@ def check_segment_names(store: Store, entry: CheckpointEntry) -> SegmentSummary:
     A listing that matches `entry.bad_row_name_digest` proves that none is. Otherwise this reads the
     whole log, as it does after a late write of a superseded run and for an earlier format.
     """
-    if not entry.bad_row_count:
+    if not (entry.bad_row_count or entry.bad_row_object_count):
         return SegmentSummary()
     last_number = names.parse_record_number(entry.manifest.name) or 0
     stored_names: set[str] = set()

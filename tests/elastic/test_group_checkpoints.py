@@ -1,0 +1,163 @@
+"""A group's checkpoints need every member, and hold what a static run's would."""
+
+import random
+from contextlib import closing
+from unittest.mock import patch
+
+import pytest
+
+from exactstream import fork_checkpoint, iterate_bad_rows, list_checkpoints
+from exactstream.checkpoint import bad_row_check
+from exactstream.checkpoint.history import CheckpointHistory
+from exactstream.checkpoint.log import read_records
+from exactstream.checkpoint.manifest import read_manifest, read_settings_changes
+from exactstream.checkpoint.run_samples import read_run_samples
+from exactstream.coordination.messages import DependencyResult
+from exactstream.elastic.messages import NextBlocks
+from exactstream.errors import StorageError
+from exactstream.order.batch_sizes import apply_world_size
+from exactstream.order.events import ListedErrorType, ProbeReport, TransformNotice
+from exactstream.order.state import RowOutcome
+from exactstream.step_log import log as log_module
+from exactstream.storage import open_store
+from tests.elastic.logged_launch import ELASTIC_JOB, JOB, LoggedCoordinator, create_static_log
+
+
+@pytest.fixture
+def store(tmp_path):
+    with closing(open_store(tmp_path / "job")) as store:
+        yield store
+
+
+@pytest.fixture
+def leader(store):
+    (coordinator := LoggedCoordinator(store)).start_group(0, world_size=3)
+    return coordinator
+
+
+def list_refusals(leader):
+    return [(member, outcome.error.message) for member, outcome in leader.outcomes]
+
+
+def test_checkpoint_waits_for_every_report_and_dependency(store, leader):
+    leader.send_reports(2, has_dependency=True)
+    for member in range(3):
+        leader.checkpoints.advance(0)
+        assert not leader.outcomes
+        assert leader.checkpoints.list_pending(0)[0].missing_ranks == list(range(member, 3))
+        leader.checkpoints.handle_message(member, DependencyResult((2, 0), None), 0)
+    leader.checkpoints.advance(0)
+    assert leader.checkpoints.is_idle
+    leader.outcomes.clear()
+    leader.send_reports(4, [0, 2])
+    leader.checkpoints.advance(1)
+    assert not leader.outcomes
+    leader.checkpoints.advance(1e6)
+    assert all("rank 1 did not report within" in text for _, text in list_refusals(leader))
+    assert [checkpoint.step for checkpoint in list_checkpoints(store.location)] == [2]
+
+
+def test_end_commits_the_complete_checkpoints_and_refuses_the_others(store, leader):
+    leader.send_reports(2)
+    leader.send_reports(4, [0, 1])
+    leader.checkpoints.end()
+    leader._keys.clear()
+    leader.send_reports(4, [2])
+    leader.checkpoints.advance(0)
+    results = [(member, o.key[0], bool(o.entry)) for member, o in leader.outcomes]
+    assert results == [(member, step, step == 2) for step in (2, 4) for member in range(3)]
+    assert [checkpoint.step for checkpoint in list_checkpoints(store.location)] == [2]
+
+
+def test_members_at_different_positions_are_refused(leader):
+    leader.send_reports(2, [0, 1])
+    leader._keys.clear()
+    leader.send_reports(2, [2], item_number=17)
+    leader.checkpoints.advance(0)
+    assert ["rank 2 consumed other rows" in text for _, text in list_refusals(leader)] == [True] * 3
+
+
+def test_checkpoint_has_the_audit_results_and_the_blocks_at_its_position(store, leader):
+    for item_number, blocks in [(16, {0: [2]}), (8, {0: [1], 1: [1]}), (24, {1: [3]})]:
+        leader.next_blocks.add_blocks(NextBlocks(item_number, {"default": blocks}))
+    leader.auditor.add_owner(1, 1, "host")
+    leader.auditor.handle_event(1, TransformNotice())
+    leader.auditor.handle_event(1, ListedErrorType("module.Error"))
+    leader.send_reports(2)
+    leader.checkpoints.advance(0)
+    assert not leader.outcomes
+    leader.auditor.handle_event(1, ProbeReport(0, outcomes := [RowOutcome(5, None, 0)]))
+    leader.checkpoints.advance(0)
+    state = read_manifest(store, leader.outcomes[0][1].entry).state
+    assert state.samples == {"default": outcomes}
+    assert state.resume_blocks == {"default": {0: [2], 1: [1]}}
+    (other := LoggedCoordinator(store)).start_group(2, leader.record.run_number)
+    state = read_manifest(store, other.save_checkpoint(3).entry).state
+    assert state.listed_error_types == ("module.Error",)
+
+
+def test_each_group_stores_the_samples_of_a_new_function_before_its_steps(store, leader):
+    leader.group_log.unsampled_names = ("default",)
+    for _ in range(2):
+        run_number = leader.start_group(0, leader.record.run_number)
+        leader.auditor.add_owner(1, 1, "host")
+        leader.auditor.handle_event(1, TransformNotice())
+        leader.checkpoints.advance(0)
+        assert not leader.checkpoints.are_samples_stored
+        leader.auditor.handle_event(1, ProbeReport(0, outcomes := [RowOutcome(5, None, 0)]))
+        leader.checkpoints.advance(0)
+        assert leader.checkpoints.are_samples_stored
+        assert read_run_samples(store, run_number) == {"default": outcomes}
+    leader.save_checkpoint(1)
+    leader.start_group(1, run_number)
+    assert leader.checkpoints.are_samples_stored
+
+
+def check_latest(store, log, entry, job, sizes):
+    """`sizes` are those of the steps that the model has kept."""
+    assert (entry.step, entry.item_number) == (len(sizes), sum(sizes))
+    expected_rows = sorted(row.row_id for _, row in log.list_bad_rows(0, entry.item_number))
+    assert sorted(row.row_id for row in iterate_bad_rows(store.location)) == expected_rows
+    assert entry.bad_row_count == len(expected_rows)
+    with patch.object(bad_row_check, "read_records") as read_whole_log:
+        state = create_static_log(store, job).read_resume_point().state
+    assert not read_whole_log.called
+    assert state.cursors == log.create_state(entry.item_number, entry.step).cursors
+    changes = read_settings_changes(store, read_manifest(store, entry))
+    for step, size in enumerate(sizes):
+        assert [c for c in changes if c.step <= step][-1].settings.get_batch_size(step) == size
+    lineage = CheckpointHistory(read_records(store)).list_lineage()
+    assert all(e.item_number == sum(sizes[: e.step]) for e in lineage)
+    assert {change.step for change in changes} <= {0, *(e.step for e in lineage)}
+
+
+@pytest.mark.parametrize("job", [JOB, ELASTIC_JOB], ids=["fixed", "elastic"])
+@pytest.mark.parametrize("seed", range(4))
+def test_random_groups_rewinds_and_failed_commits(store, tmp_path, monkeypatch, job, seed):
+    monkeypatch.setattr(log_module, "_STATE_INTERVAL", 16)
+    generator, sizes, run_number, entry = random.Random(seed), [], 0, None
+    coordinators = [LoggedCoordinator(store, job=job, retained_count=50 if seed % 2 else None)]
+    coordinators[0].load_log()
+    whole_log = coordinators[0].log
+    for _ in range(30):
+        if generator.random() < 0.2:
+            coordinators.append(LoggedCoordinator(store, job=job))
+        leader, world_size = generator.choice(coordinators), generator.choice([1, 3, 5, 7])
+        del sizes[max(0, len(sizes) - generator.choice([0, 0, 0, 1, 8])) :]
+        leader.load_log()
+        position = sum(sizes) if job.is_elastic else None
+        run_number = leader.start_group(len(sizes), run_number, world_size, position)
+        size = apply_world_size(job, world_size).global_batch_size
+        for _ in range(generator.randrange(4)):
+            sizes += [size] * generator.randrange(3)
+            if generator.random() < 0.3:
+                leader.log.release_items(sum(sizes) + generator.choice([-20, 0, 40]))
+            if (kind := generator.random()) < 0.2:
+                with patch.object(store, "create_object", side_effect=StorageError("outage")):
+                    assert leader.save_checkpoint(len(sizes), sum(sizes)).error
+            elif kind < 0.8:
+                entry = leader.save_checkpoint(len(sizes), sum(sizes)).entry
+                assert entry.world_size == world_size
+                check_latest(store, whole_log, entry, job, sizes)
+    fork_checkpoint(store.location, entry.checkpoint_id, tmp_path / "fork")
+    assert list(iterate_bad_rows(tmp_path / "fork")) == list(iterate_bad_rows(store.location))
