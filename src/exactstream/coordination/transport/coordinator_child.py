@@ -33,13 +33,13 @@ class _TransferredRunLog(LogReceiver):
         return getattr(self._run_log, name)
 
     def read_resume_point(self) -> ResumePoint:
-        return cast(ResumePoint, self._link.start_call("read_resume_point").result())
+        future = self._link.start_call("read_resume_point")
+        self.store  # noqa: B018  # The client's import overlaps with the reads.
+        return cast(ResumePoint, self.unpickle_value(future.result()))
 
     def start_run(self, point: ResumePoint) -> ResumePoint:
-        future = self._link.start_call("start_run")
-        self.store  # noqa: B018  # The client's import overlaps with the start record.
-        pickled_log, newer_point = future.result()
-        self._run_log = self.unpickle_value(pickled_log)
+        pickled_values = self._link.start_call("start_run").result()
+        self._run_log, newer_point = self.unpickle_value(pickled_values)
         return newer_point or point
 
 

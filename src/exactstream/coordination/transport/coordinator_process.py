@@ -7,7 +7,7 @@ from concurrent.futures import Future
 from functools import partial
 from typing import Any
 
-from exactstream.checkpoint.run_log import ResumePoint, RunLog
+from exactstream.checkpoint.run_log import RunLog
 from exactstream.coordination.messages import ErrorDescription
 from exactstream.coordination.transport.event_loop import SupervisedLoop
 from exactstream.coordination.transport.log_transfer import LogSender
@@ -32,18 +32,17 @@ class _RankZeroService(LogSender):
             self._run_log = run_log
             self._resume_point = self.thread_pool.submit_task(run_log.read_resume_point)
 
-    def read_resume_point(self) -> Future[ResumePoint]:
-        return self._resume_point
+    def read_resume_point(self) -> Future[bytes]:
+        return self.thread_pool.submit_task(lambda: self.pickle_value(self._resume_point.result()))
 
-    def start_run(self) -> Future[tuple[bytes, ResumePoint | None]]:
+    def start_run(self) -> Future[bytes]:
         """Return the pickled log, and the resume point if it has changed."""
         return self.thread_pool.submit_task(self._append_start_record)
 
-    def _append_start_record(self) -> tuple[bytes, ResumePoint | None]:
+    def _append_start_record(self) -> bytes:
         point = self._run_log.start_run(self._resume_point.result())
-        return self.pickle_value(
-            self._run_log
-        ), None if point is self._resume_point.result() else point
+        newer_point = None if point is self._resume_point.result() else point
+        return self.pickle_value((self._run_log, newer_point))
 
 
 class CoordinatorProcess:
