@@ -5,15 +5,16 @@ import os
 import sys
 import time
 from concurrent.futures import ProcessPoolExecutor
+from itertools import repeat
 
+from tests.simulation.elastic.simulation import ElasticSimulation
 from tests.simulation.runner import Summary, run_schedules
 from tests.simulation.simulation import Simulation
 
-_SEEDS_PER_TASK = 100
+_SEEDS_PER_TASK = 25
 
 
-def replay_schedule(seed):
-    simulation = Simulation(seed)
+def replay_schedule(simulation):
     try:
         simulation.run_schedule()
     finally:
@@ -26,11 +27,11 @@ def print_counts(title, counts):
         print(f"{count:12,}  {name}")
 
 
-def run_in_parallel(seeds, process_count):
+def run_in_parallel(seeds, simulation_type, process_count):
     summary, start_time = Summary(), time.monotonic()
     tasks = [seeds[i : i + _SEEDS_PER_TASK] for i in range(0, len(seeds), _SEEDS_PER_TASK)]
     with ProcessPoolExecutor(process_count) as executor:
-        for result in executor.map(run_schedules, tasks):
+        for result in executor.map(run_schedules, tasks, repeat(simulation_type)):
             summary.add_summary(result)
             for failure in result.failures:
                 print(failure, flush=True)
@@ -49,15 +50,19 @@ def run_in_parallel(seeds, process_count):
 def main():
     parser = argparse.ArgumentParser(prog="python -m tests.simulation", description=__doc__)
     parser.add_argument("--seed", type=int, help="replay one schedule and print its events")
+    parser.add_argument("--elastic", action="store_true", help="simulate jobs that resize in place")
+    parser.add_argument("--verbose", action="store_true", help="also print elastic messages")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--schedule-count", type=int, default=100_000)
     parser.add_argument("--process-count", type=int, default=min(12, os.cpu_count()))
     arguments = parser.parse_args()
+    simulation_type = ElasticSimulation if arguments.elastic else Simulation
     if arguments.seed is not None:
-        replay_schedule(arguments.seed)
+        simulation_type.is_verbose = arguments.verbose
+        replay_schedule(simulation_type(arguments.seed))
         return 0
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.schedule_count)
-    return 1 if run_in_parallel(seeds, arguments.process_count).failures else 0
+    return 1 if run_in_parallel(seeds, simulation_type, arguments.process_count).failures else 0
 
 
 if __name__ == "__main__":

@@ -170,7 +170,8 @@ class SimulatedConsumer:
 
     def start_prefetch(self, state, generation, job):
         self._enter_state("restart prefetch" if self._pipeline else "start prefetch")
-        self._pipeline = SimulatedPipeline(self._process, state, generation, job)
+        send_event = partial(self._process.session.send_event, generation)
+        self._pipeline = SimulatedPipeline(self._process, state, send_event, job)
         self.exclusion_levels = self._pipeline.exclusion_levels
         self.withheld_steps = {k: 0 for s in state.omitted_steps for k in range(s.start, s.stop)}
         for skip in state.phase.deferred_skips:

@@ -74,11 +74,15 @@ class FaultInjector:
     A uniform probability would spend nearly all faults on the earliest and most frequent states.
     """
 
+    fault_names, general_faults, operation_faults = FAULTS, _GENERAL_FAULTS, _OPERATION_FAULTS
+    rare_states = _RARE_STATES
+
     def __init__(self, simulation):
         self.counts = Counter()  # By (state, fault).
         self._simulation = simulation
         self._random = simulation.random
-        self._enabled = set(self._random.sample(FAULTS, self._random.choice([4, 8, len(FAULTS)])))
+        names = self.fault_names
+        self._enabled = set(self._random.sample(names, self._random.choice([4, 8, len(names)])))
         self._probabilities = {}
 
     def enter_state(self, state, process, operation=None):
@@ -88,7 +92,7 @@ class FaultInjector:
         if launch.fault_count >= launch.max_fault_count:
             return None
         if (launch, state) not in self._probabilities:
-            is_favored = random.random() < (0.5 if state in _RARE_STATES else 0.13)
+            is_favored = random.random() < (0.5 if state in self.rare_states else 0.13)
             probability = random.choice([0.7, 0.3, 0.1]) if is_favored else 0.003
             self._probabilities[launch, state] = probability
         if random.random() >= self._probabilities[launch, state]:
@@ -96,7 +100,7 @@ class FaultInjector:
         is_specific = operation is not None and random.random() < 0.6
         candidates = [
             fault
-            for fault in (_OPERATION_FAULTS[operation] if is_specific else _GENERAL_FAULTS)
+            for fault in (self.operation_faults[operation] if is_specific else self.general_faults)
             if self._is_allowed(fault, process)
         ]
         if not candidates:

@@ -40,6 +40,30 @@ def check_equal(actual, expected, message):
         raise Violation(f"{message}: got {actual}, expected {expected}")
 
 
+def check_manifest(state, model):
+    for source, table, cursors, bad_row_count in zip(
+        state.phase.sources,
+        state.split_tables,
+        state.cursors,
+        state.bad_row_counts,
+        strict=True,
+    ):
+        expected = model.sources[source.settings.name]
+        suffixes = map(slice_ranges, table, cursors.cursors, map(count_positions, table))
+        splits = [[p for bounds in suffix for p in range(*bounds)] for suffix in suffixes]
+        check_equal(
+            (source.epoch, splits, cursors.token_offsets),
+            (expected.epoch, expected.splits, expected.token_offsets),
+            "promises 2 and 4: a manifest's (epoch, unconsumed positions, token offsets)",
+        )
+        expected_count = [epoch for epoch, _ in expected.list_passed_rows("bad")].count(
+            source.epoch
+        )
+        check_equal(bad_row_count, expected_count, "promise 3: a manifest's bad-row count")
+        filtered_count = state.filtered_row_counts.get(source.settings.name, 0)
+        check_equal(filtered_count, len(expected.list_passed_rows("filtered")), "filtered rows")
+
+
 def _raise_levels(levels, run):
     """Return the exclusion levels once `run` has started. A rollback has no run."""
     sources = [s for s in run.launch.settings.job.sources if s.exclusion_key] if run else []
@@ -496,7 +520,10 @@ class Monitor:
         check_equal(entry.parent_id, self.latest_ids[-1], "parent_id")
         state = run.expected.compute_state(step_counts[0])
         check_equal((entry.step, entry.epoch), state[1:], "promise 2: a checkpoint's (step, epoch)")
-        self._check_manifest(read_manifest(self, entry).state, state.model)
+        check_manifest(read_manifest(self, entry).state, state.model)
+        self._simulation.statistics["manifests with dropped rows"] += any(
+            source.list_passed_rows("dropped") for source in state.model.sources.values()
+        )
         parent = self.checkpoints[entry.parent_id]
         listed = (*parent.listed_bad_rows, *self._read_bad_rows(entry))
         check_equal(sorted(listed), state.list_bad_rows(), "promises 3 and 8: the listed bad rows")
@@ -509,32 +536,6 @@ class Monitor:
         self.latest_ids.append(entry.checkpoint_id)
         self._exclusion_levels.append(self._exclusion_levels[-1])
         run.committed_entries[key] = entry
-
-    def _check_manifest(self, state, model):
-        for source, table, cursors, bad_row_count in zip(
-            state.phase.sources,
-            state.split_tables,
-            state.cursors,
-            state.bad_row_counts,
-            strict=True,
-        ):
-            expected = model.sources[source.settings.name]
-            suffixes = map(slice_ranges, table, cursors.cursors, map(count_positions, table))
-            splits = [[p for bounds in suffix for p in range(*bounds)] for suffix in suffixes]
-            check_equal(
-                (source.epoch, splits, cursors.token_offsets),
-                (expected.epoch, expected.splits, expected.token_offsets),
-                "promises 2 and 4: a manifest's (epoch, unconsumed positions, token offsets)",
-            )
-            expected_count = [epoch for epoch, _ in expected.list_passed_rows("bad")].count(
-                source.epoch
-            )
-            check_equal(bad_row_count, expected_count, "promise 3: a manifest's bad-row count")
-            filtered_count = state.filtered_row_counts.get(source.settings.name, 0)
-            check_equal(filtered_count, len(expected.list_passed_rows("filtered")), "filtered rows")
-            self._simulation.statistics["manifests with dropped rows"] += bool(
-                expected.list_passed_rows("dropped")
-            )
 
     def _read_bad_rows(self, entry):
         return [(row.source, row.epoch, row.row_id) for row in iterate_segments(self, [entry])]

@@ -5,7 +5,6 @@ Row IDs equal positions, as in the sequential model, because the layout does not
 
 import math
 from collections import deque
-from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
@@ -88,7 +87,7 @@ class SimulatedSource:
 class SimulatedPipeline:
     """Takes the role of `Pipeline` and `RowProcessor`. It is a `GateListener`."""
 
-    def __init__(self, process, state, generation, job):
+    def __init__(self, process, state, send_event, job=None):
         run, random = process.launch.settings, process.simulation.random
         run = replace(run, job=job or run.job)
         self._sources = {
@@ -108,7 +107,7 @@ class SimulatedPipeline:
             PrefetchOptions(max_bytes=random.choice([0, 3000, 1 << 16, 1 << 30, 1 << 30])),
             has_transform=True,
         )
-        self._send_event = partial(process.session.send_event, generation)
+        settings, self._send_event = self._adapt_settings(settings), send_event
         self._scheduler = Scheduler(settings, state, self._send_event)
         self.sequencer = self._scheduler.sequencer
         self.boundary = self.sequencer.start
@@ -117,7 +116,8 @@ class SimulatedPipeline:
         self._process = process
         self._tasks = deque()
         self._gate = ConfirmationGate(self, self._send_event)
-        self._needs_confirmation = run.worker_count > 1 and process.simulation.confirms_failures
+        has_peers = settings.has_peers or run.worker_count > 1
+        self._needs_confirmation = has_peers and process.simulation.confirms_failures
         self._withheld_tasks = deque()
         self._max_task_count = random.choice([0, 0, 3])  # Unfinished ones, as with a pool.
         self._step_count = self._item_count = 0
@@ -170,6 +170,15 @@ class SimulatedPipeline:
     def apply_event(self, event):
         self._scheduler.handle_event(event)
 
+    def _adapt_settings(self, settings):
+        return settings
+
+    def _advance_rounds(self, now):
+        self._scheduler.advance_rounds(self._step_count, self._item_count, now)
+
+    def _pass_steps(self):
+        self._process.consumer.poll_steps()
+
     def _get_lengths(self, source_name, epoch):
         lengths = self._process.simulation.workload.lengths[source_name][epoch]
         variant = RowVariant().apply_settings(self._job, source_name)
@@ -191,7 +200,7 @@ class SimulatedPipeline:
             self._finish_task()
         is_busy = True
         while is_busy:
-            scheduler.advance_rounds(self._step_count, self._item_count, now)
+            self._advance_rounds(now)
             has_capacity = self._gate.has_capacity
             if task := has_capacity and scheduler.take_task():
                 self._tasks.append((task, self._list_positions(task)))
@@ -204,7 +213,7 @@ class SimulatedPipeline:
         elif scheduler.read_policy.next_time < self._timer_time:
             self._timer_time = scheduler.read_policy.next_time
             self._process.call_later(self._timer_time - now, self._handle_timer)
-        self._process.consumer.poll_steps()
+        self._pass_steps()
 
     def _handle_timer(self):
         self._timer_time = math.inf

@@ -27,18 +27,18 @@ class Summary:
         return state_counts, kind_counts
 
 
-def run_schedules(seeds):
+def run_schedules(seeds, simulation_type=Simulation):
     summary = Summary()
     logging.disable(logging.WARNING)  # The coordinator logs each injected storage error.
     try:
         for seed in seeds:
-            simulation, failures = Simulation(seed), []
+            simulation, failures = simulation_type(seed), []
             try:
                 simulation.run_schedule()
             except Exception as error:
                 failures = [
                     f"{type(error).__name__}: {str(error)[:400]}\n"
-                    f"  replay: python -m tests.simulation --seed {seed}"
+                    f"  replay: python -m tests.simulation {simulation.command_flag}--seed {seed}"
                 ]
             summary.add_summary(Summary(simulation.faults.counts, simulation.statistics, failures))
     finally:

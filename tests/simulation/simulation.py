@@ -18,6 +18,7 @@ FIRST_LATER_REQUEST_SEED = 2_000_000_000  # See `SimulatedStore._perform_operati
 
 
 class Simulation:
+    command_flag = ""
     has_retention = True
     order_versions = (1, 2, 3)
     confirms_failures = True  # False replays a schedule that was found before those messages.

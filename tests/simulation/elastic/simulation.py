@@ -1,0 +1,128 @@
+"""One seeded schedule of an elastic job: launches with faults, after which the job must finish."""
+
+import random
+from collections import Counter
+from contextlib import ExitStack
+from unittest.mock import patch
+
+from greenlet import getcurrent
+from msgspec.structs import replace
+
+from exactstream.assignment.settings import BalanceSettings
+from exactstream.order.state import BatchSizeTarget
+from tests.simulation.elastic.faults import ElasticFaultInjector
+from tests.simulation.elastic.launch import Launch
+from tests.simulation.elastic.monitor import Monitor
+from tests.simulation.monitor import check_condition
+from tests.simulation.scheduler import Scheduler
+from tests.simulation.simulation import Simulation
+from tests.simulation.workload import Workload
+
+_MAX_FAULTY_LAUNCH_COUNT, _MAX_LAUNCH_COUNT = 3, 8
+_HANG_SECONDS = 150  # After the end of the last fault.
+_SETTLING_SECONDS = 0.25  # A dead process's requests still arrive.
+# Small values make a short job release, reload and rebalance as a long one does.
+_CONSTANTS = {
+    "exactstream.elastic.coordinator.log_replica._KEPT_ITEM_COUNT": [0, 10],
+    "exactstream.elastic.coordinator.production._REBALANCE_SECONDS": [0.1],
+    "exactstream.elastic.coordinator.production._SEGMENT_SECONDS": [0],
+    "exactstream.elastic.coordinator.production._MAX_ADOPTED_LAG_STEPS": [0],
+    "exactstream.elastic.coordinator.leadership._FOLLOW_SECONDS": [0.2],
+    "exactstream.pipeline.scheduler._OWNER_RESULT_SECONDS": [0, 0.5],
+}
+
+
+class ElasticSimulation(Simulation):
+    command_flag = "--elastic "
+    order_versions = (1, 2, 3, 4, 4, 4, 4, 4)
+    delays_later_requests = True
+    is_verbose = False
+
+    def __init__(self, seed):
+        self.random = self.host_random = generator = random.Random(f"elastic {seed}")
+        self.scheduler, self.main_thread = Scheduler(), getcurrent()
+        self.statistics, self.trace = Counter(), []
+        self.launches, self.groups, self.workers, self.coordinators = [], [], {}, {}
+        self.workload = Workload(generator, self.order_versions)
+        self.monitor = Monitor(self)
+        self.faults = ElasticFaultInjector(self)
+        self.store_blocked_until, self.disturbed_until = 0.0, -1.0
+        self.has_direct_links = generator.random() < 0.9
+        self.balance = None
+        self._max_latency_seconds = generator.choice([0.002, 0.02, 0.06])
+        self._iteration_seconds = generator.choice([0, 0, 0.01])
+        self._multiple_of = generator.choice([None, None, None, 1, 2])
+        self._job = self._draw_job()
+        if generator.random() < 0.2:
+            unit = generator.choice([None, "fragment" if self._job.packing else "row"])
+            self.balance = BalanceSettings(unit, attention_cost=0.1)
+
+    def draw_fault_count(self):
+        is_faulty = len(self.launches) <= _MAX_FAULTY_LAUNCH_COUNT
+        return self.random.choice([1, 2, 3, 5, 8]) * is_faulty
+
+    def draw_iteration_seconds(self):
+        """Return for how long a coordinator's event loop collects messages."""
+        return self._iteration_seconds * self.random.random()
+
+    def disturb(self, seconds):
+        """Allow groups that form until then to fail."""
+        end_time = self.scheduler.time + seconds + _SETTLING_SECONDS
+        self.disturbed_until = max(self.disturbed_until, end_time)
+
+    def start_launch(self):
+        """New exclusions, as after a takedown, or other settings start another lineage."""
+        job = self._job
+        has_schedule = job.batch_size_changes or any(s.weight_changes for s in job.sources)
+        if self.launches and self.random.random() < 0.4 and not (job.is_elastic and has_schedule):
+            self._job = self._draw_job()
+        if len(self.launches) < _MAX_LAUNCH_COUNT:
+            Launch(self, self._job)
+
+    def _draw_job(self):
+        job = self.workload.draw_settings(has_all_sources=True)
+        if not (job.batch_size_changes or any(s.weight_changes for s in job.sources)):
+            job = replace(
+                job, global_batch_size=-(-job.global_batch_size // self.random.choice([1, 2, 3]))
+            )
+        if self._multiple_of:
+            sizes = ((0, job.global_batch_size), *job.batch_size_changes)
+            targets = tuple(
+                (step, BatchSizeTarget(size, self._multiple_of)) for step, size in sizes
+            )
+            job = replace(job, batch_size_targets=targets)
+        return job
+
+    def _run_launches(self):
+        kind = self.workload.kind + ", ElasticBatchSize" * self._job.is_elastic
+        self.statistics[f"schedules: {kind}"] += 1
+        with ExitStack() as stack:
+            for name, values in _CONSTANTS.items():
+                if self.random.random() < 0.4:
+                    stack.enter_context(patch(name, self.random.choice(values)))
+            stack.callback(self._terminate_processes)
+            while not any(launch.is_finished and not launch.is_fenced for launch in self.launches):
+                check_condition(
+                    len(self.launches) < _MAX_LAUNCH_COUNT, "liveness: too many launches"
+                )
+                self.start_launch()
+                self._wait_for_exits()
+            self.monitor.check_location()
+
+    def _wait_for_exits(self):
+        scheduler, start_time = self.scheduler, self.scheduler.time
+
+        def is_over():
+            if scheduler.time > max(start_time, self.disturbed_until) + _HANG_SECONDS:
+                return True
+            return scheduler.time > start_time + 4 * _HANG_SECONDS
+
+        scheduler.run_until(is_over)
+        names = [process.name for process in scheduler.processes]
+        check_condition(
+            not names, f"liveness: {names} still run {_HANG_SECONDS} s after the last fault"
+        )
+
+    def _terminate_processes(self):
+        for process in list(self.scheduler.processes):
+            process.terminate()
