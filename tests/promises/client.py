@@ -12,6 +12,7 @@ import threading
 import time
 from concurrent.futures import Future, wait
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -93,7 +94,7 @@ def list_fault_paths(start, record_directory, suffix):
     return [record_directory / f"{start.launch_name}-{r}.{suffix}" for r in (start.rank, "all")]
 
 
-def create_loader(start, arguments):
+def create_loader(start, arguments, **keywords):
     """Return a loader with random values of the options that must not change the rows."""
     job, timeout = start.job, arguments.timeout
     sources = {
@@ -120,7 +121,8 @@ def create_loader(start, arguments):
     if job.batch_size_target:
         batch_size = exactstream.ElasticBatchSize(job.batch_size_target, arguments.multiple_of)
     factory = exactstream.TransformFactory(create_transform, *transform_arguments)
-    return exactstream.Loader(
+    create = partial(
+        exactstream.Loader,
         sources if job.is_mixture else sources["web"].index_location,
         global_batch_size=batch_size,
         seed=11,
@@ -141,6 +143,7 @@ def create_loader(start, arguments):
         options=exactstream.LoaderOptions(**options),
         **create_balance_arguments(start),
     )
+    return create(**keywords)
 
 
 def convert_result(value, record_type):

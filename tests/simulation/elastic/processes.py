@@ -1,4 +1,4 @@
-"""The simulated counterparts of `ElasticNetwork`, its coordinator process, and the owners' runtime."""
+"""The simulated counterparts of `ElasticNetwork`, its coordinator process and the rollback."""
 
 from functools import partial
 from types import SimpleNamespace

@@ -1,0 +1,338 @@
+"""Records one elastic job on this machine, while another thread injects faults."""
+
+import os
+import random
+import signal
+import socket
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+
+import psutil
+from msgspec.structs import replace
+
+import exactstream
+from tests.faults.nodes import Node, create_network, run_script, signal_process_tree
+from tests.promises import client
+from tests.promises import records as static_records
+from tests.promises.campaign import PROXY_FAILURES, ObjectStore
+from tests.promises.exchange_faults import draw_balance
+from tests.promises.launch import NO_FAULT_OPTIONS, start_workers
+from tests.promises.peer_proxy import PeerProxy, start_thread
+from tests.promises.resizing import records
+from tests.promises.resizing.trainer import Trainer
+
+FAULT_NAMES = (
+    *("kill_worker", "kill_coordinator_host", "kill_coordinators", "kill_most_workers"),
+    *("kill_all_workers", "kill_child_process", "pause_worker", "pause_child_process"),
+    *("return_with_old_model", "cut_connections", "depart_with_notice", "close_worker"),
+    *("abort_step", "rewind_model", "disagree", "fail_host_briefly"),
+    *("roll_back_job", "start_newer_launch", "start_without_model"),
+    *("pause_store", "kill_store", "fail_store_requests"),
+)
+NETWORK_FAULT_NAMES = ("lose_power", "cut_off_node", "isolate_node_from_peers")
+NODE_COUNT = 4
+
+
+class Faults:
+    """Each public method but the first injects a fault, and returns once that has ended."""
+
+    def __init__(self, trainer, store, worker_count, seed):
+        self.trainer, self.store, self.worker_count = trainer, store, worker_count
+        self.generator, self.counts = random.Random(seed), Counter()
+
+    def inject_faults(self, names, seconds):
+        """Inject `names`, each after some steps, and then random ones, often during a recovery."""
+        trainer, generator, random_names = self.trainer, self.generator, []
+        deadline, names = time.monotonic() + seconds, list(names)
+        try:
+            while not trainer.is_finished and (names or time.monotonic() < deadline):
+                if names or generator.random() < 0.6:
+                    self._wait_for_steps(generator.randint(6, 25))
+                time.sleep(generator.choice([0, 0.01, 0.1, 0.4]) * generator.random())
+                all_names = FAULT_NAMES + NETWORK_FAULT_NAMES * 2 * bool(trainer.nodes)
+                random_names = random_names or generator.sample(all_names, len(all_names))
+                name = (names or random_names).pop(0)
+                if self._list_targets() and not trainer.is_finished:
+                    record = records.FaultInjected(name, float("1e18"))
+                    self._victims = record.workers
+                    trainer.add_record(record)
+                    with suppress(psutil.NoSuchProcess):
+                        getattr(self, name)(generator.choice(self._list_targets()))
+                    trainer.add_record(replace(record, end_time=time.time()))
+                    self.counts[name] += 1
+                count = generator.randint(2, self.worker_count) - len(trainer.list_workers())
+                trainer.add_workers(count * (not trainer.is_finished))
+        finally:
+            trainer.step_seconds = 0
+
+    def kill_worker(self, worker):
+        self._kill_workers([worker])
+
+    def kill_coordinator_host(self, _):
+        self._kill_workers([w for w in self._list_targets() if self._find_children(w, "coord")][:1])
+
+    def kill_coordinators(self, _):
+        self._kill_workers([w for w in self._list_targets() if self._find_children(w, "coord")])
+
+    def kill_most_workers(self, survivor):
+        self._kill_workers([w for w in self.trainer.list_workers() if w is not survivor])
+
+    def kill_all_workers(self, _):
+        self._kill_workers(self.trainer.list_workers())
+
+    def kill_child_process(self, _):
+        """A worker may raise once its pipeline process is lost, but not for its coordinator."""
+        name = self.generator.choice(["coord", "coord", "pipeline.server"])
+        pairs = [(w, child) for w in self._list_targets() for child in self._find_children(w, name)]
+        for worker, child in self.generator.sample(pairs, len(pairs[:1])):
+            self._victims += [worker.number] * (name != "coord")
+            child.kill()
+
+    def pause_child_process(self, _):
+        name = self.generator.choice(["coord", "coord", "pipeline.server"])
+        children = [child for w in self._list_targets() for child in self._find_children(w, name)]
+        for child in self.generator.sample(children, len(children[:1])):
+            child.suspend()
+            time.sleep(self._draw_seconds())
+            child.resume()
+
+    def pause_worker(self, worker):
+        seconds = self._draw_seconds()
+        signal_process_tree(worker.process, signal.SIGSTOP)
+        self._wait_in_silence([worker], seconds)
+        signal_process_tree(worker.process, signal.SIGCONT)
+
+    def return_with_old_model(self, _):
+        """Expelled workers form their own group beside the job's, and take steps."""
+        trainer = self.trainer
+        members = trainer.select_members(self._list_targets())[: trainer.arguments.start.replica_count]
+        for worker in members:
+            worker.silent_until = time.time() + 1e6
+            signal_process_tree(worker.process, signal.SIGSTOP)
+        time.sleep(self._draw_seconds())
+        for worker in members:
+            signal_process_tree(worker.process, signal.SIGCONT)
+        self._train_rival_group(members, 2)
+
+    def cut_connections(self, _):
+        for worker in self._list_targets()[:: self.generator.choice([1, 2, 3])]:
+            worker.process.send_signal(signal.SIGUSR1)
+
+    def depart_with_notice(self, worker):
+        worker.process.send_signal(signal.SIGHUP)
+        time.sleep(self.generator.choice([0.1, 1, 3]))
+        self.generator.choice([self.kill_worker, self.close_worker])(worker)
+
+    def close_worker(self, worker):
+        self._close_workers([worker])
+
+    def abort_step(self, _):
+        self.trainer.needs_change = True
+
+    def rewind_model(self, worker):
+        model = worker.model
+        for _ in range(self.generator.choice([1, 3, 12, 100]) if model else 0):
+            is_retained = not worker.start.job.retained_checkpoint_count or worker.model.step - model.step < 3
+            model = model.parent if is_retained and model.parent else model
+        self.trainer.next_model, self.trainer.needs_change = model, True
+
+    def disagree(self, _):
+        self.trainer.next_deviation = self.generator.choice(["step", "world_size"])
+        self.trainer.needs_change = True
+
+    def fail_host_briefly(self, worker):
+        path = client.list_fault_paths(worker.start, self.trainer.directory, "host-fault")[0]
+        path.symlink_to(self.generator.choice(list(client.HOST_ERRORS)))
+        self.abort_step(worker)
+        time.sleep(0.4)
+        path.unlink()
+
+    def roll_back_job(self, _):
+        trainer, location = self.trainer, self.trainer.arguments.checkpoint_location
+        job, old_workers = trainer.arguments.start.job, trainer.list_workers()
+        if job.retained_checkpoint_count or not (saved := exactstream.list_checkpoints(location)):
+            return
+        target, start_time = saved[-2:][0], time.time()
+        can_skip = not (job.batch_size_target or target.skipped_steps) and saved[-1].step > target.step + 3
+        steps = range(target.step + 1, target.step + 3) if can_skip else None
+        exactstream.roll_back_to_checkpoint(location, target.checkpoint_id, skip_steps=steps)
+        trainer.add_record(static_records.RolledBack(start_time, target.checkpoint_id, [*steps or ()]))
+        survivors = trainer.select_members([w for w in old_workers if w.is_usable and w.model])
+        self._replace_launch(old_workers, survivors)
+
+    def start_newer_launch(self, _):
+        self._replace_launch(self.trainer.list_workers(), [])
+
+    def start_without_model(self, _):
+        """After a total loss, the trainer wrongly starts at step 0."""
+        self.kill_all_workers(None)
+        self.trainer.next_model = self.trainer.models[None]
+
+    def pause_store(self, _):
+        self.store.send_signal(signal.SIGSTOP)
+        time.sleep(self._draw_seconds())
+        self.store.send_signal(signal.SIGCONT)
+
+    def kill_store(self, _):
+        self.store.restart_server()
+
+    def fail_store_requests(self, worker):
+        for failure in self.generator.sample(PROXY_FAILURES, len(PROXY_FAILURES)):
+            fraction = self.generator.choice([0.3, 1])
+            self.store.proxy.set_faults(failure=failure, failure_fraction=fraction)
+            self.abort_step(worker)
+            time.sleep(0.4)
+        self.store.proxy.set_faults()
+
+    def lose_power(self, worker):
+        run_script(f"ip link set {worker.node.name} nomaster")
+        self._kill_workers([w for w in self.trainer.list_workers() if w.node is worker.node])
+        self._restore_node(worker.node, self._draw_seconds())
+
+    def cut_off_node(self, worker):
+        run_script(f"ip link set {worker.node.name} nomaster")
+        self._restore_node(worker.node, self._draw_seconds())
+
+    def isolate_node_from_peers(self, worker):
+        """Its packets to the other nodes are lost. It still reaches the store, and trains alone."""
+        node, seconds = worker.node, self._draw_seconds()
+        others = [other.address for other in self.trainer.nodes if other is not node]
+        prefix = f"ip -n {node.name} neighbor"
+        run_script(";".join(f"{prefix} replace {a} lladdr 02:00:00:00:00:ff dev eth0" for a in others))
+        members = [other for other in self._list_targets() if other.node is node]
+        self._wait_in_silence(members, seconds)
+        if self.generator.random() < 0.7:
+            self._train_rival_group(self.trainer.select_members(members), 3)
+        run_script(";".join(f"{prefix} delete {address} dev eth0" for address in others))
+
+    def _restore_node(self, node, seconds):
+        nodes = self.trainer.nodes
+        nodes.remove(node)
+        self._wait_in_silence([w for w in self.trainer.list_workers() if w.node is node], seconds)
+        run_script(f"ip link set {node.name} master switch")
+        nodes.append(node)
+
+    def _replace_launch(self, old_workers, rivals):
+        """`rivals` try to start a group at once, and the other old workers after the new launch."""
+        trainer = self.trainer
+        self._victims += [worker.number for worker in old_workers]
+        name = f"launch-{len(trainer.workers)}"
+        trainer.arguments = replace(trainer.arguments, start=replace(trainer.arguments.start, launch_name=name))
+        trainer.environment = trainer.environment | {"EXACTSTREAM_RUN_ID": name}
+        trainer.supersedes = trainer.needs_change = True
+        trainer.next_model = None
+        self._train_rival_group(rivals, 1)
+        self._wait_for_steps(8)
+        survivors = [w for w in old_workers if w.is_usable and w.model]
+        self._train_rival_group(trainer.select_members(survivors), 2)
+        self._close_workers(old_workers)
+
+    def _train_rival_group(self, members, seconds):
+        trainer = self.trainer
+        for worker in members:
+            worker.silent_until = max(worker.silent_until, time.time() + 1e6)
+        is_ready = lambda w: not w.is_alive or (w.is_idle and not w.is_reserved)  # noqa: E731
+        trainer.wait_until(lambda: all(map(is_ready, members)), "the expelled workers' calls")
+        members = [worker for worker in members if worker.silent_until < float("inf")]
+        for worker in members:
+            worker.is_reserved, worker.silent_until = True, 0
+        deadline = time.monotonic() + seconds
+        if members and len(trainer.select_members(members)) == len(members) and all(w.model for w in members):
+            trainer.train_group(members, members[0].model, lambda _: time.monotonic() > deadline)
+        for worker in members:
+            worker.is_reserved = False
+
+    def _wait_in_silence(self, workers, seconds):
+        """Some trainers expel a silent worker, and others wait for their loaders' timeouts."""
+        detection_seconds = min(seconds, self.generator.choice([0.05, 0.5, seconds]))
+        time.sleep(detection_seconds)
+        for worker in workers:
+            worker.silent_until = max(worker.silent_until, time.time() + seconds - detection_seconds)
+        time.sleep(seconds - detection_seconds)
+
+    def _wait_for_steps(self, count):
+        trainer, count = self.trainer, self.trainer.step_count + count
+        trainer.wait_until(lambda: trainer.step_count >= count or trainer.is_finished, "steps")
+
+    def _kill_workers(self, workers):
+        self._victims += [worker.number for worker in workers]
+        for worker in workers:
+            worker.kill()
+
+    def _close_workers(self, workers):
+        for worker in workers:
+            if worker.is_alive and worker.silent_until < float("inf"):
+                worker.silent_until = float("inf")
+                worker.start_call("close")
+
+    def _list_targets(self):
+        return [worker for worker in self.trainer.list_workers() if worker.is_usable]
+
+    def _draw_seconds(self):
+        return self.trainer.timeout_seconds * self.generator.choice([0.1, 0.5, 1.5, 2.5])
+
+    def _find_children(self, worker, command_substring):
+        children = []
+        with suppress(psutil.Error):
+            for child in psutil.Process(worker.process.pid).children():
+                children += [child] * (command_substring in " ".join(child.cmdline()))
+        return children
+
+
+def create_nodes(store, environment):
+    """The caller must be in new network and mount namespaces. The nodes reach the store's proxy."""
+    create_network()
+    listener = socket.create_server(("10.0.0.1", 0))
+    start_thread(PeerProxy([], None).accept_connections, listener, ("127.0.0.1", store.proxy.bucket.port))
+    environment["AWS_ENDPOINT_URL"] = f"http://10.0.0.1:{listener.getsockname()[1]}"
+    return [Node(10 + index) for index in range(NODE_COUNT)]
+
+
+def record_reference(job_name, arguments, directory):
+    """One static worker without faults delivers the items that every group must deliver."""
+    options = NO_FAULT_OPTIONS | {
+        "job": job_name,
+        "epoch_count": arguments.start.job.epoch_counts["web"],
+        "corpus_location": arguments.corpus_location,
+        "checkpoint_location": directory / "reference-checkpoints",
+        "step_seconds": 0,
+        "reference": [],
+    }
+    start_workers("reference", 1, directory / "reference", options).wait_for_exit()
+
+
+def record_job(job_name, directory, *, epoch_count, worker_count, fault_names=(), seconds=0, seed=0, has_nodes=False):
+    """Return the count of each injected fault."""
+    directory.mkdir(parents=True, exist_ok=True)
+    job, seed = static_records.create_job(job_name, epoch_count), f"{job_name}/{seed}"
+    generator = random.Random(seed)
+    weights = dict(zip(job.epoch_counts, [3.0, 2.0, 1.0] if job.is_mixture else [1], strict=False))
+    balance = draw_balance(generator, job.is_packed, True) if job.is_balanced else None
+    replica_count = generator.choice([1, 1, 2])
+    start = static_records.Started(job, "launch-0", 0, 0, 0, replica_count, 24, weights, False, None, True, balance=balance)
+    with ExitStack() as stack:
+        if has_nodes:
+            run_script("ip link set lo up")
+        store = ObjectStore(directory, stack)
+        locations = (f"{store.bucket.url}/corpus", f"{store.bucket.url}/checkpoints")
+        arguments = records.WorkerArguments(start, *locations, os.fspath(directory), True, generator.choice([1, 2]))
+        environment = store.proxy.bucket.environment | generator.choice([{}, {"EXACTSTREAM_RUN_ID": "launch-0"}])
+        nodes = create_nodes(store, environment) if has_nodes else []
+        client.create_corpus(arguments.corpus_location)
+        record_reference(job_name, arguments, directory)
+        trainer = Trainer(directory, arguments, environment, nodes, seed)
+        faults = Faults(trainer, store, worker_count, seed)
+        stack.callback(lambda: [worker.kill() for worker in trainer.workers])
+        trainer.add_workers(worker_count)
+        with ThreadPoolExecutor(1) as pool:
+            injection = pool.submit(faults.inject_faults, fault_names, seconds)
+            try:
+                trainer.train_job()
+            finally:
+                trainer.is_finished = True
+            injection.result()
+        trainer.close_workers()
+        trainer.add_record(client.audit_location(arguments.checkpoint_location, directory / "audit"))
+    return faults.counts
