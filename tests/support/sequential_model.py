@@ -200,6 +200,7 @@ class SequentialModel(BaseModel):
     weight_changes = ()  # (item, step) of each change that is still to come.
     order_version = 4
     mix_first_item = 0
+    choose_stride = None  # With an `ElasticBatchSize`, it maps the period to the columns' stride.
     share_errors = {}  # noqa: RUF012  # By source name, its share of the items less its own.
     mix_errors = {}  # noqa: RUF012  # Those at `mix_first_item`.
 
@@ -332,7 +333,8 @@ class SequentialModel(BaseModel):
                 if (overlap := min(stop, (index + 1) * width) - max(start, index * width)) > 0:
                     column[name] = overlap
             start = stop
-        return columns
+        stride = self.choose_stride(self.period) if self.choose_stride else 1
+        return [columns[index * stride % self.period] for index in range(self.period)]
 
     def get_rates(self, name):
         columns = self.list_columns() * (self.split_count // self.period)

@@ -150,10 +150,8 @@ def check_step(history, oracle, assignments, key, batches_by_member):
     yield from check_slots(items, history.job.split_count)
     yield from assignments.check_step(batches, group.world_size, cut.items, start.balance)
     for batch in batches.values():
-        is_last = (
-            cut.stop in oracle.epoch_stops
-            or (batch.is_last_in_epoch
-            and cut.step + 1 in oracle.get_skipped_steps(key[0]))
+        is_last = cut.stop in oracle.epoch_stops or (
+            batch.is_last_in_epoch and cut.step + 1 in oracle.get_skipped_steps(key[0])
         )
         fields = (batch.step, batch.global_slot_count, batch.is_last_in_epoch)
         if fields != (cut.step, len(cut.items), is_last):

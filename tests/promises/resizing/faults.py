@@ -107,7 +107,9 @@ class Faults:
     def return_with_old_model(self, _):
         """Expelled workers form their own group beside the job's, and take steps."""
         trainer = self.trainer
-        members = trainer.select_members(self._list_targets())[: trainer.arguments.start.replica_count]
+        members = trainer.select_members(self._list_targets())[
+            : trainer.arguments.start.replica_count
+        ]
         for worker in members:
             worker.silent_until = time.time() + 1e6
             signal_process_tree(worker.process, signal.SIGSTOP)
@@ -134,7 +136,9 @@ class Faults:
     def rewind_model(self, worker):
         model = worker.model
         for _ in range(self.generator.choice([1, 3, 12, 100]) if model else 0):
-            is_retained = not worker.start.job.retained_checkpoint_count or worker.model.step - model.step < 3
+            is_retained = (
+                not worker.start.job.retained_checkpoint_count or worker.model.step - model.step < 3
+            )
             model = model.parent if is_retained and model.parent else model
         self.trainer.next_model, self.trainer.needs_change = model, True
 
@@ -155,10 +159,14 @@ class Faults:
         if job.retained_checkpoint_count or not (saved := exactstream.list_checkpoints(location)):
             return
         target, start_time = saved[-2:][0], time.time()
-        can_skip = not (job.batch_size_target or target.skipped_steps) and saved[-1].step > target.step + 3
+        can_skip = (
+            not (job.batch_size_target or target.skipped_steps) and saved[-1].step > target.step + 3
+        )
         steps = range(target.step + 1, target.step + 3) if can_skip else None
         exactstream.roll_back_to_checkpoint(location, target.checkpoint_id, skip_steps=steps)
-        trainer.add_record(static_records.RolledBack(start_time, target.checkpoint_id, [*steps or ()]))
+        trainer.add_record(
+            static_records.RolledBack(start_time, target.checkpoint_id, list(steps or ()))
+        )
         survivors = trainer.select_members([w for w in old_workers if w.is_usable and w.model])
         self._replace_launch(old_workers, survivors)
 
@@ -200,7 +208,9 @@ class Faults:
         node, seconds = worker.node, self._draw_seconds()
         others = [other.address for other in self.trainer.nodes if other is not node]
         prefix = f"ip -n {node.name} neighbor"
-        run_script(";".join(f"{prefix} replace {a} lladdr 02:00:00:00:00:ff dev eth0" for a in others))
+        run_script(
+            ";".join(f"{prefix} replace {a} lladdr 02:00:00:00:00:ff dev eth0" for a in others)
+        )
         members = [other for other in self._list_targets() if other.node is node]
         self._wait_in_silence(members, seconds)
         if self.generator.random() < 0.7:
@@ -219,7 +229,9 @@ class Faults:
         trainer = self.trainer
         self._victims += [worker.number for worker in old_workers]
         name = f"launch-{len(trainer.workers)}"
-        trainer.arguments = replace(trainer.arguments, start=replace(trainer.arguments.start, launch_name=name))
+        trainer.arguments = replace(
+            trainer.arguments, start=replace(trainer.arguments.start, launch_name=name)
+        )
         trainer.environment = trainer.environment | {"EXACTSTREAM_RUN_ID": name}
         trainer.supersedes = trainer.needs_change = True
         trainer.next_model = None
@@ -239,7 +251,11 @@ class Faults:
         for worker in members:
             worker.is_reserved, worker.silent_until = True, 0
         deadline = time.monotonic() + seconds
-        if members and len(trainer.select_members(members)) == len(members) and all(w.model for w in members):
+        if (
+            members
+            and len(trainer.select_members(members)) == len(members)
+            and all(w.model for w in members)
+        ):
             trainer.train_group(members, members[0].model, lambda _: time.monotonic() > deadline)
         for worker in members:
             worker.is_reserved = False
@@ -249,7 +265,9 @@ class Faults:
         detection_seconds = min(seconds, self.generator.choice([0.05, 0.5, seconds]))
         time.sleep(detection_seconds)
         for worker in workers:
-            worker.silent_until = max(worker.silent_until, time.time() + seconds - detection_seconds)
+            worker.silent_until = max(
+                worker.silent_until, time.time() + seconds - detection_seconds
+            )
         time.sleep(seconds - detection_seconds)
 
     def _wait_for_steps(self, count):
@@ -285,7 +303,9 @@ def create_nodes(store, environment):
     """The caller must be in new network and mount namespaces. The nodes reach the store's proxy."""
     create_network()
     listener = socket.create_server(("10.0.0.1", 0))
-    start_thread(PeerProxy([], None).accept_connections, listener, ("127.0.0.1", store.proxy.bucket.port))
+    start_thread(
+        PeerProxy([], None).accept_connections, listener, ("127.0.0.1", store.proxy.bucket.port)
+    )
     environment["AWS_ENDPOINT_URL"] = f"http://10.0.0.1:{listener.getsockname()[1]}"
     return [Node(10 + index) for index in range(NODE_COUNT)]
 
@@ -303,7 +323,17 @@ def record_reference(job_name, arguments, directory):
     start_workers("reference", 1, directory / "reference", options).wait_for_exit()
 
 
-def record_job(job_name, directory, *, epoch_count, worker_count, fault_names=(), seconds=0, seed=0, has_nodes=False):
+def record_job(
+    job_name,
+    directory,
+    *,
+    epoch_count,
+    worker_count,
+    fault_names=(),
+    seconds=0,
+    seed=0,
+    has_nodes=False,
+):
     """Return the count of each injected fault."""
     directory.mkdir(parents=True, exist_ok=True)
     job, seed = static_records.create_job(job_name, epoch_count), f"{job_name}/{seed}"
@@ -311,14 +341,20 @@ def record_job(job_name, directory, *, epoch_count, worker_count, fault_names=()
     weights = dict(zip(job.epoch_counts, [3.0, 2.0, 1.0] if job.is_mixture else [1], strict=False))
     balance = draw_balance(generator, job.is_packed, True) if job.is_balanced else None
     replica_count = generator.choice([1, 1, 2])
-    start = static_records.Started(job, "launch-0", 0, 0, 0, replica_count, 24, weights, False, None, True, balance=balance)
+    start = static_records.Started(
+        job, "launch-0", 0, 0, 0, replica_count, 24, weights, False, None, True, balance=balance
+    )
     with ExitStack() as stack:
         if has_nodes:
             run_script("ip link set lo up")
         store = ObjectStore(directory, stack)
         locations = (f"{store.bucket.url}/corpus", f"{store.bucket.url}/checkpoints")
-        arguments = records.WorkerArguments(start, *locations, os.fspath(directory), True, generator.choice([1, 2]))
-        environment = store.proxy.bucket.environment | generator.choice([{}, {"EXACTSTREAM_RUN_ID": "launch-0"}])
+        arguments = records.WorkerArguments(
+            start, *locations, os.fspath(directory), True, generator.choice([1, 2])
+        )
+        environment = store.proxy.bucket.environment | generator.choice(
+            [{}, {"EXACTSTREAM_RUN_ID": "launch-0"}]
+        )
         nodes = create_nodes(store, environment) if has_nodes else []
         client.create_corpus(arguments.corpus_location)
         record_reference(job_name, arguments, directory)
@@ -334,5 +370,7 @@ def record_job(job_name, directory, *, epoch_count, worker_count, fault_names=()
                 trainer.is_finished = True
             injection.result()
         trainer.close_workers()
-        trainer.add_record(client.audit_location(arguments.checkpoint_location, directory / "audit"))
+        trainer.add_record(
+            client.audit_location(arguments.checkpoint_location, directory / "audit")
+        )
     return faults.counts

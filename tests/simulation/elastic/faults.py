@@ -28,7 +28,6 @@ _RARE_STATES = {
     *(f"coordinator: receive {name}" for name in ("PhaseSummary", "HoldingUpdate", "PlanRequest")),
     *(f"worker: receive {name}" for name in ("PhaseEnd", "Limit", "ReceiptRequest")),
     "coordinator: lose link",
-    "trainer: take step",
 }
 _MAX_FAULT_SECONDS = 25  # Of `draw_duration`.
 
@@ -47,10 +46,12 @@ class ElasticFaultInjector(FaultInjector):
         if self._simulation.scheduler.time < self._resume_time:
             self._simulation.record_event(process, state)
             return None
+        if state == "trainer: take step":  # Most other states are frequent only at a start.
+            self._probabilities[process.launch, state] = 0.15
         return super().enter_state(state, process, operation)
 
     def _is_allowed(self, fault, process):
-        return fault in self._enabled or fault in ("crash", "join")
+        return fault in self._enabled or fault in ("crash", "join", "abort_step", "rewind")
 
     def _record_fault(self, state, fault, process):
         simulation = self._simulation

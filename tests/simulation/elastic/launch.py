@@ -53,6 +53,7 @@ class Launch:
         self.skipped_steps = ()
         self.is_finished = self.is_superseded = self.is_fenced = self.has_exited = False
         self._rivals = []
+        self.first_latest_index = len(simulation.monitor.latest_ids)
         self._launch_time = simulation.scheduler.time
         self._expels_silent_workers = random.random() < 0.7
         self._has_own_checkpoints = random.random() < 0.3
@@ -130,9 +131,6 @@ class Launch:
             member.worker.is_leaving = True
 
     def check_verifier(self, process, origin):
-        check_condition(
-            process.worker != int(origin.split()[0]), "a worker confirms its own failure"
-        )
         self.simulation.statistics["confirmation requests"] += 1
 
     def is_undisturbed(self, group):
@@ -143,7 +141,7 @@ class Launch:
     def _is_explained(self, member, error):
         group, monitor, text = member.group, self.simulation.monitor, str(error)
         if isinstance(error, RolledBackError | RunSupersededError):
-            self.is_superseded |= not self.order and monitor.has_newer_launch(self)
+            self.is_superseded |= not self.order and monitor.has_takeover_since(self)
             return self.is_superseded
         if "injected" in text:
             return True

@@ -47,7 +47,7 @@ class Monitor:
         self._simulation = simulation
         self._starts = {}  # By run number, the launch and the latest checkpoint.
         self._run_number = 0  # Of the group that may commit.
-        self._started_launches = []
+        self._started_launches, self._rollback_number = [], 0
         self._exclusion_levels = {}
         self._logged_items = Counter()  # By lineage ID, the items in durable segments.
         self._assignments = {}
@@ -99,8 +99,9 @@ class Monitor:
     def get_latest_model(self):
         return self.checkpoints[self.latest_ids[-1]].model._replace(parent=None)
 
-    def has_newer_launch(self, launch):
-        return any(other.number > launch.number for other in self._started_launches)
+    def has_takeover_since(self, launch):
+        has_newer_launch = any(other.number > launch.number for other in self._started_launches)
+        return has_newer_launch or self._rollback_number >= launch.first_latest_index
 
     def may_refuse_start(self, group):
         """A new trainer's model is older than the latest checkpoint, or from another lineage."""
@@ -221,7 +222,7 @@ class Monitor:
             self.expired_ids.update(record.expired_ids)
         else:
             if isinstance(record, RollbackRecord):
-                latest_id = self._apply_rollback(creator)
+                latest_id, self._rollback_number = self._apply_rollback(creator), record.number
             if getattr(creator, "checkpoint_id", None) or not creator.launch.order:
                 self._fence_launches()
             self._run_number = 0

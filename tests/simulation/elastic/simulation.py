@@ -9,6 +9,7 @@ from greenlet import getcurrent
 from msgspec.structs import replace
 
 from exactstream.assignment.settings import BalanceSettings
+from exactstream.order.mixer import choose_column_stride
 from exactstream.order.state import BatchSizeTarget
 from tests.simulation.elastic.faults import ElasticFaultInjector
 from tests.simulation.elastic.launch import Launch
@@ -53,13 +54,14 @@ class ElasticSimulation(Simulation):
         self._iteration_seconds = generator.choice([0, 0, 0.01])
         self._multiple_of = generator.choice([None, None, None, 1, 2])
         self._job = self._draw_job()
+        self.workload.model.choose_stride = self._multiple_of and choose_column_stride
         if generator.random() < 0.2:
             unit = generator.choice([None, "fragment" if self._job.packing else "row"])
             self.balance = BalanceSettings(unit, attention_cost=0.1)
 
     def draw_fault_count(self):
         is_faulty = len(self.launches) <= _MAX_FAULTY_LAUNCH_COUNT
-        return self.random.choice([1, 2, 3, 5, 8]) * is_faulty
+        return self.random.choice([2, 3, 5, 8, 12]) * is_faulty
 
     def draw_iteration_seconds(self):
         """Return for how long a coordinator's event loop collects messages."""
