@@ -180,9 +180,8 @@ class SimulatedPipeline:
         self._process.consumer.poll_steps()
 
     def _get_lengths(self, source_name, epoch):
-        lengths = self._process.simulation.workload.lengths[source_name][epoch]
         variant = RowVariant().apply_settings(self._job, source_name)
-        return variant.vary_lengths(lengths, self._job.packing)
+        return self._process.simulation.workload.get_lengths(source_name, epoch, variant)
 
     def _call_after_read(self, function, *arguments):
         process = self._process

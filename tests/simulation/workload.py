@@ -62,7 +62,7 @@ class Workload:
         is_large = not (is_mixture or is_packed) and random.random() < 0.5
         row_counts = range(130, 220) if is_large else range(4, 48 // len(names))
         epoch_counts = [1, 1, 2] if self.order_version == 1 else [1, 1, 1, 1.5, 2]
-        self.lengths, sources = {}, {}
+        self.lengths, self._varied_lengths, sources = {}, {}, {}
         for name in names:
             row_count, epoch_count = random.choice(row_counts), random.choice(epoch_counts)
             self.lengths[name] = [
@@ -106,6 +106,12 @@ class Workload:
             if self._row_random.random() < 0.3:
                 settings = omit_exclusions(settings)
         return draw_item_format(self._random, settings, _MAX_SEQUENCE_LENGTH)
+
+    def get_lengths(self, name, epoch, variant):
+        if (key := (name, epoch, variant)) not in self._varied_lengths:
+            lengths = variant.vary_lengths(self.lengths[name][epoch], self._settings.packing)
+            self._varied_lengths[key] = lengths
+        return self._varied_lengths[key]
 
     def describe_corpora(self):
         """Return what `RunLog` needs to extend a job's exclusions."""

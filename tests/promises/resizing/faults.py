@@ -55,7 +55,7 @@ class Faults:
                 random_names = random_names or generator.sample(all_names, len(all_names))
                 name = (names or random_names).pop(0)
                 if self._list_targets() and not trainer.is_finished:
-                    record = records.FaultInjected(name, float("1e18"))
+                    record = records.FaultInjected(name, 1e18, [])
                     self._victims = record.workers
                     trainer.add_record(record)
                     with suppress(psutil.NoSuchProcess):

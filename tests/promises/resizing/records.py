@@ -68,7 +68,7 @@ class FaultInjected(Record):
 
     name: str
     end_time: float
-    workers: list[int] = []
+    workers: list[int]
 
 
 class WorkerStarted(Record):

@@ -1,9 +1,8 @@
 """One launch of an elastic job. It is also the trainer's quorum service, which forms the groups."""
 
-from exactstream.elastic.group_log import GroupLog
-
 from exactstream.checkpoint.run_log import RunLogSettings
 from exactstream.coordination.messages import RunSettings
+from exactstream.elastic.group_log import GroupLog
 from exactstream.errors import (
     CheckpointError,
     ConfigurationError,

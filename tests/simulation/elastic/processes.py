@@ -5,9 +5,9 @@ from types import SimpleNamespace
 
 import msgspec
 import numpy as np
-from exactstream.elastic.coordinator import GroupCoordinator
 
 from exactstream.checkpoint.history import append_rollback
+from exactstream.elastic.coordinator import GroupCoordinator
 from exactstream.elastic.member import MemberSession
 from exactstream.elastic.messages import (
     CoordinatorAddress,

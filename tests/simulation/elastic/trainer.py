@@ -49,7 +49,7 @@ class Group:
             model, skipped_steps = self.models[-1], self.launch.skipped_steps
             step, following = model.order.cut_step(model, self.world_size, skipped_steps)
             self.steps.append(step)
-            self.models.append(following)
+            self.models.append(following._replace(position=None))
         return self.steps[index]
 
     def release_barrier(self):
