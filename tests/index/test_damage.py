@@ -163,7 +163,7 @@ def test_every_damaged_index_object_is_named(tmp_path, monkeypatch):
     index_files(tmp_path, {"a.jsonl.zst": ENCODERS["one-frame.jsonl.zst"](TEXT)})
     paths = [path for path in (tmp_path / "index").rglob("*") if path.is_file()]
     paths.remove(tmp_path / "index" / BACKUP_NAME)  # Only a repair reads it.
-    paths = [path for path in paths if path.parent.name != "keys"]  # No job reads them.
+    paths = [p for p in paths if p.parent.name not in ("keys", "lookups")]  # No job reads them.
     paths = [path for path in paths if path.parent.name != "exactstream-log"]
     paths = [path for path in paths if not path.name.startswith(("root", "backup-"))]
     assert len(paths) == 4

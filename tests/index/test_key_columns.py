@@ -17,8 +17,8 @@ import zstandard
 
 from exactstream import Loader, Source, TokenFileOptions, build_index, remove_copies
 from exactstream.cli import main
-from exactstream.errors import ConfigurationError, CoordinationError, DataError
-from exactstream.index import builder, keyed_moves, open_index
+from exactstream.errors import ConfigurationError, DataError
+from exactstream.index import builder, key_lookup, keyed_moves, open_index
 from exactstream.index.shuffled import groups
 from tests.support.marker_search import find_markers
 from tests.support.progress import save_progress
@@ -46,6 +46,11 @@ def write_keys(name, keys, version=0, directory="data"):
     texts = (f"<<{key}>> {random.Random(f'{key} {version}').randbytes(20).hex()}" for key in keys)
     rows = (key and {"id": key, "text": text} for key, text in zip(keys, texts, strict=True))
     write_rows(name, list(rows), directory)
+
+
+def limit_task_rows(monkeypatch, row_count):
+    for name in ("_MAX_TABLE_ROW_COUNT", "_MAX_PARTITION_ENTRY_COUNT"):
+        monkeypatch.setattr(key_lookup, name, row_count)
 
 
 def replace_files(files, version=0):
@@ -133,7 +138,7 @@ class RandomCorpus:
 @pytest.mark.parametrize("seed", range(6))
 def test_subsets_and_exclusions_follow_keys_through_random_changes(monkeypatch, seed):
     generator, location = random.Random(seed), "index"
-    monkeypatch.setattr(keyed_moves, "_MAX_TASK_ROW_COUNT", generator.choice([50, 1 << 23]))
+    limit_task_rows(monkeypatch, generator.choice([50, 1 << 23]))
     replace_files((corpus := RandomCorpus(generator)).files)
     run_build()
     row_ids, is_held_out = read_row_ids(), {}
@@ -299,7 +304,7 @@ def test_lost_keys_of_a_deleted_file_need_the_confirmations_of_other_indexes():
 @pytest.mark.parametrize("task_row_count", [30, 1000])
 @pytest.mark.parametrize("is_rebuild", [False, True])
 def test_duplicate_keys_are_named(monkeypatch, world_size, task_row_count, is_rebuild):
-    monkeypatch.setattr(keyed_moves, "_MAX_TASK_ROW_COUNT", task_row_count)
+    limit_task_rows(monkeypatch, task_row_count)
     write_keys("a.jsonl", [*range(1, 100), None, None])
     if is_rebuild:
         run_build()
@@ -399,26 +404,29 @@ def test_index_is_the_same_for_all_ranks_and_partitions(monkeypatch):
     run_build("old")
     replace_files({f"{n}.jsonl": range(1 + n, 320, 5) for n in range(5)})
     expected = run_build("expected", previous_index="old").fingerprint
-    monkeypatch.setattr(keyed_moves, "_MAX_TASK_ROW_COUNT", 40)
+    limit_task_rows(monkeypatch, 40)
     options = {"previous_index": "old", "world_size": 2, "process_count": 2}
     assert run_build(**options).fingerprint == expected
 
 
-def test_restart_repeats_a_damaged_partition_task(monkeypatch):
-    monkeypatch.setattr(keyed_moves, "_MAX_TASK_ROW_COUNT", 40)
+def test_table_that_is_damaged_before_its_join_is_computed_again(monkeypatch):
+    limit_task_rows(monkeypatch, 40)
     write_keys("a.jsonl", range(1, 100))
-    run_task = builder.run_task
+    write_keys("b.jsonl", [7])
+    run_task, damaged_paths = builder.run_task, []
 
-    def damage_records(task, context):
-        if type(task).__name__ == "JoinTask":
-            paths = [p for p in Path("index/scans").iterdir() if p.read_bytes()[:4] != b"XSIX"]
-            paths[0].write_bytes(bytes(paths[0].stat().st_size))
+    def damage_tables(task, context):
+        if type(task).__name__ == "JoinTask" and not damaged_paths:
+            damaged_paths.extend(Path("index/lookups").iterdir())
+            for path in damaged_paths:
+                path.write_bytes(bytes(path.stat().st_size))
         run_task(task, context)
 
-    with monkeypatch.context() as patches, pytest.raises(CoordinationError, match="again"):
-        patches.setattr(builder, "run_task", damage_records)
+    monkeypatch.setattr(builder, "run_task", damage_tables)
+    with pytest.raises(DataError, match=r"row 6 of 'a\.jsonl' and row 0 of 'b\.jsonl'$"):
         run_build()
-    assert run_build().row_count == 99
+    assert len(damaged_paths) == 3
+    assert run_build(exclude="b.jsonl").row_count == 99
     assert not list(Path("index").glob("scans/*"))
 
 

@@ -16,6 +16,7 @@ from exactstream.index.build_plan import (
     find_withheld_files,
     set_copy_checksums,
 )
+from exactstream.index.candidates import CandidateTask
 from exactstream.index.copy_decision import needs_copy
 from exactstream.index.erased_content import read_erased_content
 from exactstream.index.file_identity import PreviousFiles, mark_ambiguous_files, mark_edited_files
@@ -24,10 +25,17 @@ from exactstream.index.group_builder import GroupBuilder, count_bytes
 from exactstream.index.index_log import read_index_log
 from exactstream.index.kept_blocks import KeptBlocksTask
 from exactstream.index.key_columns import InvalidKeyError
-from exactstream.index.key_join import JoinTask, PartitionTask
+from exactstream.index.key_join import JoinTask
+from exactstream.index.key_lookup import KeyLookup, LookupQuery, RunPhase
 from exactstream.index.keyed_moves import KeyedMoveSearch
 from exactstream.index.layout import encode_object
 from exactstream.index.leases import list_leases
+from exactstream.index.lookup_tables import (
+    TableTask,
+    delete_unused_tables,
+    read_table_list,
+    write_table_list,
+)
 from exactstream.index.lost_files import apply_confirmation, find_successor_ids, list_assumed_moves
 from exactstream.index.matched_rows import copy_match_objects
 from exactstream.index.moved_rows import MoveSearch
@@ -38,14 +46,13 @@ from exactstream.index.rank_waiter import PromotionError, RankWaiter
 from exactstream.index.recovery import restore_tables
 from exactstream.index.retired_names import read_retired_names
 from exactstream.index.row_digests import ErasedContent, RowHasher
-from exactstream.index.row_keys import copy_file_keys
+from exactstream.index.row_keys import copy_file_keys, delete_damaged_keys
 from exactstream.index.scan import (
     SCAN_DIRECTORY,
     Result,
     ScannedFile,
     ScanTask,
     Task,
-    TaskContext,
     TaskInputs,
     compute_key,
     read_task_results,
@@ -68,17 +75,22 @@ from exactstream.storage.urls import copy_credentials
 logger = logging.getLogger(__name__)
 
 # What the leader sends to the others between the scan and the copy.
-_PHASES: list[tuple[str, Any]] = [("keys", list[KeyTask]), ("searches", list[SearchTask])]
 _KEYED_PHASES: list[tuple[str, Any]] = [
-    _PHASES[0],
-    ("partitions", list[PartitionTask]),
+    ("keys", list[KeyTask]),
+    ("tables", list[TableTask]),
     ("joins", list[JoinTask]),
 ]
+_PHASES: list[tuple[str, Any]] = [
+    *_KEYED_PHASES,
+    ("candidates", list[CandidateTask]),
+    ("searches", list[SearchTask]),
+]
+_MAX_LOOKUP_COUNT = 3  # A damaged table can hide the damage of another.
 
 
 @dataclass
 class RankBuilder:
-    """Runs the phases of `plan`: old digests, the scan, missing keys, their search, the copy.
+    """Runs the phases of `plan`: old digests, the scan, the lookup of new rows, and the copy.
 
     Attributes:
         finished_names: The tasks that had finished before the plan was made, or before a takeover.
@@ -114,6 +126,7 @@ class RankBuilder:
         self._waiter = RankWaiter(self.plan, self.index_store, *arguments, self._run_orphans)
         self._previous_files: PreviousFiles | None = None
         self._was_overtaken = False
+        self._lookup_hash = 0
 
     def run_build(self) -> None:
         """Return once the index is published."""
@@ -151,6 +164,8 @@ class RankBuilder:
     def _delete_intermediate_objects(self) -> None:
         store = self.index_store
         store.delete_objects([*distributed.list_scan_results(store), *list_leases(store)])
+        with suppress(DataError):  # The next build deletes them.
+            delete_unused_tables(store)
         self._delete_unused_sidecars()
 
     def _run_unless_published(self) -> None:
@@ -226,8 +241,7 @@ class RankBuilder:
             self._prepare_scan()
         with distributed.share_data_errors(plan, store, self.world_size, InvalidKeyError):
             if not (plan.group_lengths and isinstance(first, ScanTask | CopyTask)):
-                self._runner.start_phase(count_bytes([tasks]), count_bytes([tasks]))
-                self._runner.run_tasks(run_task, tasks, self.inputs)
+                self._run_tasks(tasks, tasks)
                 return
             (all_groups,), path = distributed.assign_groups(plan, 1), first.files[0].path
             groups = [g for g in all_groups if any(task.files[0].path == path for task in g)]
@@ -300,7 +314,7 @@ class RankBuilder:
                 self._wait_for_tasks(self._copy_groups(groups))
             else:
                 self._upload_withheld_sidecars(table, summaries)
-            publish_index(plan, table, summaries, layout, store, check_build)
+            publish_index(plan, table, summaries, layout, self._lookup_hash, store, check_build)
         except (CoordinationError, DataError):
             delete_incomplete_results(store)
             state = read_index_log(store).state
@@ -353,13 +367,38 @@ class RankBuilder:
         self._compute_missing_keys(search)
         if self.plan.options.key_columns:
             join = KeyedMoveSearch(previous, table, store)
-            self._distribute_tasks("partitions", partition_tasks := join.plan_partition_tasks())
-            self._distribute_tasks("joins", join_tasks := join.plan_join_tasks(partition_tasks))
-            return join.record_matches(join_tasks)
-        self._distribute_tasks("searches", tasks := search.plan_tasks())
+            return join.record_matches(self._look_up_rows(search, join.create_query).results)
+        lookup = self._look_up_rows(search, search.create_query)
+        self._distribute_tasks("searches", tasks := search.plan_tasks(lookup))
         return search.record_matches(tasks, table)
 
+    def _look_up_rows(
+        self, search: MoveSearch, create_query: Callable[[], LookupQuery]
+    ) -> KeyLookup:
+        """After damage, this rank repairs all keys, and repeats the lookup alone."""
+        store, previous = self.index_store, self._prepare_scan()
+        build = self.plan.previous_build and self.plan.previous_build.find_build(store.location)
+        # No build has looked for equal `key_columns` in the files of two histories.
+        is_reusable = not (previous.histories and self.plan.options.key_columns)
+        tables = read_table_list(store, build.root.lookup_hash) if build and is_reusable else []
+        run_phase: RunPhase = self._distribute_tasks
+        for _ in range(_MAX_LOOKUP_COUNT):
+            (lookup := KeyLookup(query := create_query(), tables, store)).run_phases(run_phase)
+            if not lookup.is_damaged:
+                self._lookup_hash = write_table_list(store, lookup.tables)
+                return lookup
+            if self.world_size > 1 and self._is_published():
+                break
+            delete_damaged_keys(store, {file.digest for file in query.files})
+            self._run_tasks_alone("keys", search.plan_key_tasks())
+            tables, run_phase = lookup.tables, self._run_tasks_alone
+        raise CoordinationError(
+            f"the lookup tables in {store.location} were deleted or damaged during the build; run "
+            "this build again"
+        )
+
     def _compute_missing_keys(self, search: MoveSearch) -> None:
+        search.check_keys(self.inputs.erased_content.digests)
         tasks = None
         if self.world_size > 1:  # Other ranks may have read the tasks of an interrupted run.
             with suppress(CoordinationError, DataError):
@@ -368,9 +407,10 @@ class RankBuilder:
         is_resumed, tasks = tasks is not None, search.plan_key_tasks() if tasks is None else tasks
         self._distribute_tasks("keys", tasks)
         if is_resumed or not self.finished_names.isdisjoint(task.name for task in tasks):
-            context = TaskContext(self.inputs, self.data_store, self.index_store, lambda _: None)
-            for task in search.plan_key_tasks():  # Their keys were lost since that run.
-                task.compute_results(context)
+            self._run_tasks_alone("keys", search.plan_key_tasks())  # They were lost since that run.
+
+    def _run_tasks_alone(self, _phase: str, tasks: Sequence[Task]) -> None:
+        self._run_tasks(tasks, tasks)
 
     def _distribute_tasks(self, phase: str, tasks: Sequence[Task]) -> None:
         self._send_work(phase, tasks)
@@ -427,8 +467,12 @@ class RankBuilder:
         return [task for task in own_tasks if task.name not in self.finished_names]
 
     def _run_own_tasks(self, all_tasks: Sequence[Task]) -> None:
-        if all_tasks:
-            tasks = distributed.list_own_tasks(self.plan, all_tasks, self.rank, self.world_size)
-            pending_tasks = self._list_pending_tasks(all_tasks)
-            self._runner.start_phase(count_bytes([tasks]), count_bytes([pending_tasks]))
+        tasks = distributed.list_own_tasks(self.plan, all_tasks, self.rank, self.world_size)
+        self._run_tasks(tasks, [task for task in tasks if task.name not in self.finished_names])
+
+    def _run_tasks(self, tasks: Sequence[Task], pending_tasks: Sequence[Task]) -> None:
+        if tasks:
+            # Progress counts the bytes of data files.
+            if not isinstance(tasks[0], TableTask | JoinTask | CandidateTask):
+                self._runner.start_phase(count_bytes([tasks]), count_bytes([pending_tasks]))
             self._runner.run_tasks(run_task, pending_tasks, self.inputs)

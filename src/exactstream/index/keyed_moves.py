@@ -11,87 +11,52 @@ from msgspec.structs import replace
 from exactstream.errors import DataError
 from exactstream.formats.base import IntArray
 from exactstream.index.file_identity import PreviousFiles
-from exactstream.index.file_table import FileTable, IndexedFile, RowMove, compute_file_offsets
-from exactstream.index.key_join import (
-    NUMBER_BITS,
-    JoinInputs,
-    JoinResult,
-    JoinTask,
-    PartitionedRecords,
-    PartitionTask,
-    divide_rows,
-)
-from exactstream.index.layout import encode_object
+from exactstream.index.file_table import FileTable, RowMove, compute_file_offsets
+from exactstream.index.key_join import NUMBER_BITS, JoinResult
+from exactstream.index.key_lookup import LookupQuery
 from exactstream.index.matched_rows import MATCHED_ROW, write_match_object
 from exactstream.index.row_keys import list_keyed_digests
-from exactstream.index.scan import SCAN_DIRECTORY, compute_key, iterate_task_results
-from exactstream.index.subsets import VALUE_BITS, compute_row_values, encode_inherited_values
+from exactstream.index.subsets import VALUE_BITS, SubsetValues, encode_inherited_values
 from exactstream.index.value_keys import find_run_starts
 from exactstream.order.row_ranges import RowRanges
-from exactstream.order.shuffle import group_indices
 from exactstream.storage import Store
 
-_MAX_TASK_ROW_COUNT = 1 << 23
 # Per build. A job with a subset holds each inherited value, and one with exclusions each match.
 MAX_MOVED_ROW_COUNT = 1 << 22
 
 
 class KeyedMoveSearch:
-    """Rank 0's part of the join. Each step needs the results of the tasks of the one before.
+    """Turns the results of a lookup of the new rows into moves.
 
     `table` gets the results. Its files come from `identify_files`, and all of them have keys.
     """
 
     def __init__(self, previous: PreviousFiles, table: FileTable, store: Store) -> None:
         self._previous, self._table, self._store = previous, table, store
-        digests = list_keyed_digests(store)
-        table.unkeyed_ids = [f.file_id for f in table.absent_files if f.digest not in digests]
         # A file that only resembles an earlier one gets its values from the join alone.
         table.files = [
             file if file.file_id in previous.files_by_id else replace(file, inherited_values=b"")
             for file in table.files
         ]
+
+    def create_query(self) -> LookupQuery:
+        """Return the rows to look up. All keys that can be computed must be stored."""
+        table, digests = self._table, list_keyed_digests(self._store)
+        table.unkeyed_ids = [f.file_id for f in table.absent_files if f.digest not in digests]
         self._files = table.files + [file for file in table.absent_files if file.digest in digests]
         self._offsets = compute_file_offsets(self._files)
-        self._present_row_count = self._offsets.item(len(table.files))
-        stops = self._offsets[1 : 1 + len(table.files)]
-        counts = np.array(list(map(previous.count_new_rows, table.files)), np.int64)
-        self._new_rows = RowRanges(stops - counts, stops)
         if self._offsets[-1] >> NUMBER_BITS:
             raise DataError(
                 f"the index has {self._offsets[-1]} rows with those of its earlier builds, and the "
                 f"limit with key_columns is {1 << NUMBER_BITS}"
             )
-        # Only what a task reads of a file may enter its name and its message.
-        files = [IndexedFile(f.path, f.size, f.row_count, 0, digest=f.digest) for f in self._files]
-        self._parts = list(divide_rows(files, _MAX_TASK_ROW_COUNT))
+        stops = self._offsets[1 : 1 + len(table.files)]
+        counts = np.array(list(map(self._previous.count_new_rows, table.files)), np.int64)
+        new_rows = RowRanges(stops - counts, stops)
+        return LookupQuery(self._files, new_rows, RowRanges(), stops.item(-1), MAX_MOVED_ROW_COUNT)
 
-    def plan_partition_tasks(self) -> list[PartitionTask]:
-        if len(self._parts) == 1 or not self._new_rows.row_count:
-            return []
-        return [PartitionTask(p, len(self._parts), self._present_row_count) for p in self._parts]
-
-    def plan_join_tasks(self, partition_tasks: Sequence[PartitionTask]) -> list[JoinTask]:
-        if not self._new_rows.row_count:
-            return []
-        results = list(iterate_task_results(partition_tasks, self._store, list[PartitionedRecords]))
-        self._check_duplicates(result.duplicates for result in results)
-        inputs = JoinInputs(
-            dict(zip((task.name for task in partition_tasks), results, strict=True)),
-            None if partition_tasks else self._parts[0],
-            self._present_row_count,
-            self._new_rows.encode(),
-            self._offsets.astype("<i8").tobytes(),
-            MAX_MOVED_ROW_COUNT // len(self._parts),
-        )
-        name = f"{SCAN_DIRECTORY}/{compute_key(inputs)}"
-        self._store.write_object(name, encode_object(inputs))
-        byte_count, files = sum(r.slot_bytes for r in results), [self._parts[0].spans[0].file]
-        return [JoinTask(name, number, byte_count, files) for number in range(len(self._parts))]
-
-    def record_matches(self, tasks: Sequence[JoinTask]) -> list[RowMove]:
+    def record_matches(self, results: Sequence[JoinResult]) -> list[RowMove]:
         """Add the moved rows to the table, and return this build's moves."""
-        results = list(iterate_task_results(tasks, self._store, list[JoinResult]))
         self._check_duplicates(result.duplicates for result in results)
         self._table.match_hashes = list(self._previous.match_hashes)
         data = b"".join(result.matches for result in results)
@@ -123,9 +88,8 @@ class KeyedMoveSearch:
 
     def _inherit_values(self, files: IntArray, indices: IntArray) -> None:
         """The arguments describe each new row, followed by its origins."""
-        values, table = np.empty_like(indices), self._table
-        for part in group_indices(files):
-            values[part] = compute_row_values(self._files[files[part[0]]], indices[part])
+        table = self._table
+        values = SubsetValues(self._files).compute_values(self._offsets[files] + indices)
         starts = np.flatnonzero(is_target := files < len(table.files))
         flags = np.array([(file.is_edited, file.may_be_edited) for file in self._files])[files]
         # No subset has delivered the rows of an edited file, so their values do not count.
@@ -153,7 +117,7 @@ class KeyedMoveSearch:
                 may_be_edited=file.may_be_edited or bool(is_doubtful[part[~is_known]].any()),
             )
 
-    def _check_duplicates(self, results: Iterable[list[tuple[int, int]]]) -> None:
+    def _check_duplicates(self, results: Iterable[Sequence[tuple[int, int]]]) -> None:
         if not (pairs := sorted(pair for pairs in results for pair in pairs)[:10]):
             return
         files, indices = (values.tolist() for values in self._locate_rows(np.ravel(pairs)))

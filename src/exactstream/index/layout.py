@@ -24,13 +24,15 @@ COPY_DIRECTORY = "copies"
 SIDECAR_DIRECTORY = "sidecars"
 KEY_DIRECTORY = "keys"
 LEASE_DIRECTORY = "leases"
+LOOKUP_DIRECTORY = "lookups"
 MATCH_DIRECTORY = "matches"
 TOMBSTONES_NAME = "exactstream-tombstones"
 LOG_DIRECTORY = "exactstream-log"
 INDEX_OBJECT_PATH = re.compile(
     rf"(^|/)({ROOT_NAME}|(tables|sidecars|scans)/[0-9a-f]{{32}}(/files|/root|/blocks-\d+)?"
     rf"|{COPY_DIRECTORY}/[0-9a-f]{{32}}/(\d+(\.blocks)?|files)"
-    rf"|({KEY_DIRECTORY}|samples)/[0-9a-f]{{16}}|{MATCH_DIRECTORY}/[0-9a-f]{{16}}(-backup)?"
+    rf"|({KEY_DIRECTORY}|{LOOKUP_DIRECTORY}|samples)/[0-9a-f]{{16}}"
+    rf"|{MATCH_DIRECTORY}/[0-9a-f]{{16}}(-backup)?"
     rf"|{LOG_DIRECTORY}/[\w-]+|tables/[0-9a-f]{{32}}/backup-[0-9a-f]{{16}}"
     rf"|{LEASE_DIRECTORY}/[0-9a-f]{{32}}"
     rf"|{BACKUP_NAME}|{TOMBSTONES_NAME}(-backup)?|exactstream-takedown-lock)\Z"
@@ -100,6 +102,7 @@ class Root(msgspec.Struct):
     copy: CopyLayout | None = None  # If set, the pages describe the copy instead of the data files.
     generation: int = 0  # Counts the location's publications, from version 4 on.
     has_key_columns: bool = False
+    lookup_hash: int = 0  # Names the list of the tables of `index/lookup_tables.py`.
 
 
 class IndexPage(msgspec.Struct, array_like=True, gc=False):
@@ -140,6 +143,10 @@ def get_copy_name(group_key: str, object_number: int) -> str:
 
 def get_key_name(object_hash: int) -> str:
     return f"{KEY_DIRECTORY}/{object_hash:016x}"
+
+
+def get_lookup_name(object_hash: int) -> str:
+    return f"{LOOKUP_DIRECTORY}/{object_hash:016x}"
 
 
 def get_sample_name(sample_key: int) -> str:

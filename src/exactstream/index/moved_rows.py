@@ -7,20 +7,30 @@ ambiguous. No key finds a rewritten row, which `index/lost_files.py` covers.
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
 from exactstream.formats.registry import find_format_by_extension, remove_extension
 from exactstream.index.build_plan import BuildPlan
 from exactstream.index.file_identity import PreviousFiles
-from exactstream.index.file_table import FileTable, IndexedFile, RowMove
+from exactstream.index.file_table import FileTable, IndexedFile, RowMove, compute_file_offsets
+from exactstream.index.key_lookup import KeyLookup, LookupQuery
 from exactstream.index.layout import encode_object
-from exactstream.index.origin_search import KeyTask, RowSpan, SearchTask, SpanOrigins
+from exactstream.index.origin_search import KeyTask, RowSpan, SearchInputs, SearchTask, SpanOrigins
 from exactstream.index.row_keys import CONTENT_KEY, delete_damaged_keys, list_keyed_digests
 from exactstream.index.row_search import MAX_TABLE_ROW_COUNT, select_rows_after
 from exactstream.index.scan import SCAN_DIRECTORY, compute_key, group_by_size, read_task_results
 from exactstream.index.stored_samples import has_sampled_move
+from exactstream.order.row_ranges import RowRanges
 from exactstream.storage import Store
+
+
+class _Search(NamedTuple):
+    spans: list[RowSpan]
+    origins: list[RowSpan]
+    joins_histories: bool
 
 
 class MoveSearch:
@@ -49,11 +59,18 @@ class MoveSearch:
             for file, digests in zip(files, prefix_digests, strict=True)
         }
         self._keyed_digests: set[int] = set()
+        self._searches: list[_Search] = []
         self._history_task_names: set[str] = set()
 
+    def check_keys(self, erased_digests: Iterable[int]) -> None:
+        """Delete damaged keys, if some of those that no lookup checks are damaged."""
+        previous = self._previous
+        digests = {f.digest for f in self._absent_files if f.file_id in previous.latest_row_counts}
+        has_new_rows = any(map(previous.count_new_rows, self._files))
+        if has_new_rows and delete_damaged_keys(self._store, digests.union(erased_digests)):
+            delete_damaged_keys(self._store, previous.files_by_digest)
+
     def plan_key_tasks(self) -> list[KeyTask]:
-        if any(map(self._previous.count_new_rows, self._files)):
-            delete_damaged_keys(self._store, self._previous.files_by_digest)
         digests = list_keyed_digests(self._store)
         pairs = zip(self._plan.files, self._files, strict=True)
         files = [source for source, file in pairs if file.row_count and file.digest not in digests]
@@ -62,12 +79,25 @@ class MoveSearch:
             for group in group_by_size(files)
         ]
 
-    def plan_tasks(self) -> list[SearchTask]:
-        """Store the list of the earlier rows, and return the tasks that search them."""
-        previous, spans, returning_spans = self._previous, [], []
-        if not previous.files:
-            return []
-        self._keyed_digests, returning_ids = list_keyed_digests(self._store), set()
+    def create_query(self) -> LookupQuery:
+        """Return the rows to look up. All keys that can be computed must be stored."""
+        self._keyed_digests = list_keyed_digests(self._store)
+        self._searches = [s for s in self._iterate_searches() if s.spans and s.origins]
+        absent_files = (f for f in self._absent_files if f.digest in self._keyed_digests)
+        files = {file.digest: file for file in (*self._files, *absent_files)}
+        offsets = dict(zip(files, compute_file_offsets([*files.values()]).tolist(), strict=False))
+
+        def number_rows(parts: Iterable[list[RowSpan]]) -> RowRanges:
+            values = [(offsets[s.file.digest], s.start, s.stop) for part in parts for s in part]
+            first_numbers, starts, stops = np.array(values, np.int64).reshape(-1, 3).T
+            return RowRanges(first_numbers + starts, first_numbers + stops)
+
+        new_rows = number_rows(search.spans for search in self._searches)
+        origin_rows = number_rows(search.origins for search in self._searches)
+        return LookupQuery([*files.values()], new_rows, origin_rows)
+
+    def _iterate_searches(self) -> Iterator[_Search]:
+        previous, spans, returning_spans, returning_ids = self._previous, [], [], set()
         for file in self._files:
             original = self._originals[file.file_id]
             is_successor = original and (
@@ -81,44 +111,51 @@ class MoveSearch:
                 returning_spans.append(RowSpan(file, 0, start))
                 returning_ids.add(original.file_id)
             spans.append(RowSpan(file, start, file.row_count))
-        tasks = self._create_tasks(spans, previous.files)
+        yield self._create_search(spans, previous.files)
         # Rows that return keep their values, but exclusions must follow them back.
         other_files = (file for file in previous.files if file.file_id not in returning_ids)
-        tasks += self._create_tasks(returning_spans, other_files)
+        yield self._create_search(returning_spans, other_files)
         # No build has compared the files of one history with those that only the other one had.
         for history, other in zip(previous.histories, previous.histories[::-1], strict=True):
             file_ids = history.files_by_id.keys() - other.files_by_id.keys()
             spans = [RowSpan(f, 0, f.row_count) for f in self._files if f.file_id in file_ids]
             origins = [f for f in self._absent_files if f.file_id not in history.files_by_id]
-            tasks += (history_tasks := self._create_tasks(spans, origins))
-            self._history_task_names.update(task.name for task in history_tasks)
-        return tasks
+            yield self._create_search(spans, origins)._replace(joins_histories=True)
 
-    def _create_tasks(
+    def _create_search(
         self, spans: Sequence[RowSpan], origin_files: Iterable[IndexedFile]
-    ) -> list[SearchTask]:
-        # The keys of an appended file cover its earlier versions.
-        files_by_id = {file.file_id: file for file in self._files}
-        origins = [
-            RowSpan(file, 0, old.row_count, old.file_id not in files_by_id)
-            for old in origin_files
-            if (file := files_by_id.get(old.file_id, old)).digest in self._keyed_digests
-        ]
+    ) -> _Search:
         spans = [
             RowSpan(file, start, min(start + MAX_TABLE_ROW_COUNT, stop))
             for file, first_index, stop, _ in spans
             for start in range(first_index, stop, MAX_TABLE_ROW_COUNT)
         ]
-        if not (spans and origins):
-            return []
-        name = f"{SCAN_DIRECTORY}/{compute_key(origins)}"
-        self._store.write_object(name, encode_object(origins))
-        tasks, row_count = list[SearchTask](), MAX_TABLE_ROW_COUNT
-        for span in spans:
-            if (row_count := row_count + span.stop - span.start) > MAX_TABLE_ROW_COUNT:
-                tasks.append(SearchTask([], name))
-                row_count = span.stop - span.start
-            tasks[-1].spans.append(span)
+        # The keys of an appended file cover its earlier versions.
+        files_by_id = {file.file_id: file for file in self._files}
+        origins = [
+            RowSpan(file, 0, old.row_count, old.file_id not in files_by_id)
+            for old in (origin_files if spans else ())
+            if (file := files_by_id.get(old.file_id, old)).digest in self._keyed_digests
+        ]
+        return _Search(spans, origins, joins_histories=False)
+
+    def plan_tasks(self, lookup: KeyLookup) -> list[SearchTask]:
+        """Store the candidates of the query, and return the tasks that search them."""
+        tasks: list[SearchTask] = []
+        for spans, origins, joins_histories in self._searches:
+            origins = [span for span in origins if span.file.digest in lookup.candidate_digests]
+            if not origins:
+                continue
+            inputs, first_index = SearchInputs(origins, lookup.candidates), len(tasks)
+            name, row_count = f"{SCAN_DIRECTORY}/{compute_key(inputs)}", MAX_TABLE_ROW_COUNT
+            self._store.write_object(name, encode_object(inputs))
+            for span in spans:
+                if (row_count := row_count + span.stop - span.start) > MAX_TABLE_ROW_COUNT:
+                    tasks.append(SearchTask([], name))
+                    row_count = span.stop - span.start
+                tasks[-1].spans.append(span)
+            if joins_histories:
+                self._history_task_names.update(task.name for task in tasks[first_index:])
         return tasks
 
     def record_matches(self, tasks: Sequence[SearchTask], table: FileTable) -> list[RowMove]:

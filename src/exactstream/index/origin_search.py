@@ -1,13 +1,15 @@
 """The tasks that find the *origins* of a build's new rows: the earlier rows that they match."""
 
 from collections.abc import Iterator, Sequence
+from itertools import groupby
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from exactstream.formats.base import IntArray
-from exactstream.index.file_table import IndexedFile, ScanOptions
+from exactstream.index.candidates import CandidateKeys, Candidates
+from exactstream.index.file_table import IndexedFile, ScanOptions, compute_file_offsets
 from exactstream.index.listing import DataFile
 from exactstream.index.matched_rows import MATCHED_ROW, write_match_object
 from exactstream.index.row_digests import RowHasher
@@ -20,7 +22,7 @@ from exactstream.index.scan import (
     read_task_results,
     scan_file,
 )
-from exactstream.index.subsets import VALUE_BITS, compute_row_values, encode_inherited_values
+from exactstream.index.subsets import VALUE_BITS, SubsetValues, encode_inherited_values
 from exactstream.index.value_keys import MAX_DUPLICATE_COUNT
 from exactstream.order.ragged import expand_ranges
 from exactstream.order.shuffle import compute_offsets, derive_keys
@@ -91,11 +93,18 @@ class KeyTask(NamedTuple):
         return []
 
 
+class SearchInputs(NamedTuple):
+    """The earlier files that have candidates. Without `candidates`, all their keys are read."""
+
+    origins: list[RowSpan]
+    candidates: Candidates | None
+
+
 class SearchTask(NamedTuple):
-    """Reads the keys of the spans in the object `origins_name`, and no data file."""
+    """Compares `spans` with the `SearchInputs` in the object `inputs_name`."""
 
     spans: list[RowSpan]
-    origins_name: str
+    inputs_name: str
 
     @property
     def name(self) -> str:
@@ -110,8 +119,8 @@ class SearchTask(NamedTuple):
         return sum(s.file.size * (s.stop - s.start) // s.file.row_count for s in self.spans)
 
     def compute_results(self, context: TaskContext) -> list[SpanOrigins]:
-        origins = read_task_results(self.origins_name, context.index_store, list[RowSpan])
-        results = _OriginJoin(context.index_store, self.spans, origins).list_results()
+        inputs = read_task_results(self.inputs_name, context.index_store, SearchInputs)
+        results = _OriginJoin(context.index_store, self.spans, inputs).list_results()
         context.report_bytes(self.byte_count)
         return results
 
@@ -119,8 +128,9 @@ class SearchTask(NamedTuple):
 class _OriginJoin:
     """Summarizes the origins of each label, and then collects those of the labels in use."""
 
-    def __init__(self, store: Store, spans: Sequence[RowSpan], origins: Sequence[RowSpan]) -> None:
-        self._store, self._spans = store, spans
+    def __init__(self, store: Store, spans: Sequence[RowSpan], inputs: SearchInputs) -> None:
+        self._store, self._spans, self._origins = store, spans, inputs.origins
+        self._candidates = inputs.candidates and CandidateKeys(inputs.candidates, store)
         keys = np.concatenate([chunk.keys for span in spans for chunk in span.iterate_keys(store)])
         self._table, self._schemas = KeyTable(keys), keys[:, SCHEMA_KEY].copy()
         del keys
@@ -131,41 +141,56 @@ class _OriginJoin:
         # These omit edited origins. A value from a file with `may_be_edited` has one more bit.
         self._min_values, self._min_schemas = np.full(shape, _NO_VALUE)
         self._max_values, self._max_schemas = np.zeros(shape, np.int64)
-        # A file's rows can move although an equal file stays.
-        self._absent_digests = {origin.file.digest for origin in origins if origin.is_absent}
         self._is_kept = np.zeros(shape[1], bool)
-        self._origins = [origin for origin in origins if self._add_origin(origin)]
+        # The rows of all origins' files have consecutive row IDs.
+        self._offsets = compute_file_offsets([origin.file for origin in self._origins])
+        self._has_match = np.zeros(len(self._origins), bool)
+        self._summarize_origins()
         self._is_common = self._present_counts > MAX_DUPLICATE_COUNT
         self._is_matched = (self._present_counts + self._absent_counts > 0) & ~self._is_common
 
-    def _add_origin(self, origin: RowSpan) -> bool:
-        """Return whether it has a matching row."""
-        counts = self._absent_counts if origin.is_absent else self._present_counts
-        file, has_match = origin.file, False
-        for chunk in origin.iterate_keys(self._store):
-            rows, labels = self._table.find_labels(chunk.keys)
-            np.add.at(counts, labels, 1)
-            self._is_kept[labels] |= file.digest not in self._absent_digests
-            has_match |= len(rows) > 0
-            if len(rows) and not file.is_edited:
-                values = compute_row_values(file, chunk.indices[rows]) * _SCRAMBLE % _VALUE_COUNT
-                np.minimum.at(self._min_values, labels, values + (file.may_be_edited << VALUE_BITS))
-                np.maximum.at(self._max_values, labels, values)
-                np.minimum.at(self._min_schemas, labels, chunk.keys[rows, SCHEMA_KEY])
-                np.maximum.at(self._max_schemas, labels, chunk.keys[rows, SCHEMA_KEY])
-        return has_match
+    def _iterate_keys(self, numbers: Sequence[int]) -> Iterator[tuple[IntArray, IntArray]]:
+        """Yield the row IDs and keys of the origins with those indices."""
+        origins, offsets = [self._origins[n] for n in numbers], self._offsets.take(numbers)
+        if self._candidates:
+            digests, counts = [o.file.digest for o in origins], np.array([o.stop for o in origins])
+            yield from self._candidates.iterate_keys(digests, counts, offsets)
+        else:
+            for origin, offset in zip(origins, offsets, strict=True):
+                yield from ((offset + c.indices, c.keys) for c in origin.iterate_keys(self._store))
+
+    def _iterate_matches(self, numbers: Sequence[int]) -> Iterator[tuple[IntArray, ...]]:
+        """Yield the row IDs, labels, schema keys and origin indices of their matching rows."""
+        for row_ids, keys in self._iterate_keys(numbers):
+            rows, labels = self._table.find_labels(keys)
+            origins = self._offsets.searchsorted(row_ids[rows], "right") - 1
+            yield row_ids[rows], labels, keys[rows, SCHEMA_KEY], origins
+
+    def _summarize_origins(self) -> None:
+        files = [origin.file for origin in self._origins]
+        # A file's rows can move although an equal file stays.
+        absent_digests = {origin.file.digest for origin in self._origins if origin.is_absent}
+        is_kept = np.array([file.digest not in absent_digests for file in files])
+        is_absent = np.array([origin.is_absent for origin in self._origins])
+        is_edited, may_be_edited = np.array([(f.is_edited, f.may_be_edited) for f in files]).T
+        subset_values = SubsetValues(files)
+        for match in self._iterate_matches(range(len(files))):
+            _, labels, _, origins = match
+            np.add.at(self._absent_counts, labels[is_absent[origins]], 1)
+            np.add.at(self._present_counts, labels[~is_absent[origins]], 1)
+            self._is_kept[labels[is_kept[origins]]] = self._has_match[origins] = True
+            row_ids, labels, schemas, origins = (column[~is_edited[origins]] for column in match)
+            values = subset_values.compute_values(row_ids) * _SCRAMBLE % _VALUE_COUNT
+            np.minimum.at(self._min_values, labels, values + may_be_edited[origins] * _VALUE_COUNT)
+            np.maximum.at(self._max_values, labels, values)
+            np.minimum.at(self._min_schemas, labels, schemas)
+            np.maximum.at(self._max_schemas, labels, schemas)
 
     def _select_labels(self, is_eligible: NDArray[np.bool_], rows: slice) -> IntArray:
         """Return each row's first eligible label, or -1. Equal rows precede partial matches."""
         numbers = self._table.label_numbers[rows]
         labels = numbers[np.arange(len(numbers)), is_eligible[numbers].argmax(axis=1)]
         return np.where(is_eligible[labels], labels, -1)
-
-    def _iterate_matches(self, origin: RowSpan) -> Iterator[tuple[IntArray, IntArray]]:
-        """Yield the indices and labels of the matching rows of `origin`."""
-        for chunk in origin.iterate_keys(self._store):
-            rows, labels = self._table.find_labels(chunk.keys)
-            yield chunk.indices[rows], labels
 
     def _find_moves(self) -> tuple[list[set[int]], list[set[int]]]:
         """Return each span's `moved_ids`, and its `tracked_ids`."""
@@ -182,8 +207,11 @@ class _OriginJoin:
         is_moved = np.zeros_like(has_origin)
         is_moved[labels] = True
         moved_ids, tracked_ids = ([set[int]() for _ in self._spans] for _ in range(2))
-        for origin in (origin for origin in self._origins if origin.is_absent):
-            indices, found = map(np.concatenate, zip(*self._iterate_matches(origin), strict=True))
+        for index in np.flatnonzero(self._has_match).tolist():
+            if not (origin := self._origins[index]).is_absent:
+                continue
+            matches = (match[:2] for match in self._iterate_matches([index]))
+            indices, found = map(np.concatenate, zip(*matches, strict=True))
             # A run of equal rows, such as bad lines, is no sign of a move.
             found, first_positions = np.unique(found, return_index=True)
             indices = np.unique(indices[first_positions[is_moved[found]]])
@@ -207,30 +235,35 @@ class _OriginJoin:
             labels = self._table.label_numbers[rows]
             owners[labels] = np.where(owners[labels] == -2, number, -1)
         is_listed, parts = np.zeros_like(self._is_matched), []
-        for origin in self._origins:
-            file, limit = origin.file, _MAX_UNTRACKED_ORIGIN_COUNT
-            is_moved = [file.file_id in ids or len(ids) > limit for ids in moved_ids]
+        file_ids = np.array([origin.file.file_id for origin in self._origins], np.uint64)
+        # Consecutive origins that stay are read together.
+        origin_numbers = np.flatnonzero(self._has_match).tolist()
+        for _, group in groupby(origin_numbers, lambda n: n if self._origins[n].is_absent else -1):
+            origin, limit = self._origins[(numbers := list(group))[0]], _MAX_UNTRACKED_ORIGIN_COUNT
+            is_moved = [origin.file.file_id in ids or len(ids) > limit for ids in moved_ids]
             is_covered = np.array([*is_moved, False]) & origin.is_absent
             counts = self._absent_counts if origin.is_absent else self._present_counts
-            for indices, labels in self._iterate_matches(origin):
+            for row_ids, labels, _, origins in self._iterate_matches(numbers):
+                ids, indices = file_ids[origins], row_ids - self._offsets[origins]
                 # Boilerplate has no bound. Its first row, which deduplication keeps, and a sample
                 # show whether a job excludes all of it.
-                hashes = (derive_keys(file.file_id, indices) >> 1).view(np.int64)
+                hashes = (derive_keys(0, ids.view(np.int64) + indices) >> 1).view(np.int64)
                 mask = hashes % counts[labels] < _LISTED_ORIGIN_COUNT
                 first_positions = np.unique(labels, return_index=True)[1]
                 mask[first_positions] |= ~is_listed[labels[first_positions]]
                 mask &= ~is_covered[owners[labels]]
                 is_listed[labels[mask]] = True
-                parts.append(self._encode_rows(file, indices[mask], labels[mask]))
+                parts.append(self._encode_rows(ids[mask], indices[mask], labels[mask]))
         for span, rows in zip(self._spans, self._slices, strict=True):
             mask = is_listed[labels := self._table.label_numbers[rows]]
-            parts.append(self._encode_rows(span.file, span.start + mask.nonzero()[0], labels[mask]))
+            indices = span.start + mask.nonzero()[0]
+            parts.append(self._encode_rows(span.file.file_id, indices, labels[mask]))
         return write_match_object(self._store, b"".join(parts)) if any(parts) else 0
 
-    def _encode_rows(self, file: IndexedFile, indices: IntArray, labels: IntArray) -> bytes:
+    def _encode_rows(self, file_ids: ArrayLike, indices: IntArray, labels: IntArray) -> bytes:
         rows = np.empty(len(indices), MATCHED_ROW)
         rows["label"] = self._table.labels[labels]
-        rows["file_id"], rows["index"] = file.file_id, indices
+        rows["file_id"], rows["index"] = file_ids, indices
         return rows.tobytes()
 
     def _iterate_inheritance(self) -> Iterator[tuple[bytes, bool, bool]]:

@@ -7,15 +7,20 @@ page for every lane of the job, so their size matters as much as that of the blo
 
 from array import array
 from bisect import bisect_right
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from copy import copy
+from itertools import pairwise
 
 import msgspec
 import numpy as np
+import zstandard
 from msgspec.structs import replace
 
 from exactstream.formats.base import Block, BlockRecord, Extent, IntArray
+from exactstream.index import layout
 from exactstream.index.layout import IndexPage, pack_integers, unpack_integers
+from exactstream.order.shuffle import compute_offsets
+from exactstream.storage import Store
 
 COLUMN_COUNT = 7
 ROW_COUNT, RECORD_SIZE, DECODED_SIZE, START, SIZE, CHECKSUM, IS_IN_SIDECAR = range(COLUMN_COUNT)
@@ -52,6 +57,19 @@ def unpack_columns(page: IndexPage) -> list[IntArray]:
     gaps = (columns[START] >> 1) ^ -(columns[START] & 1)
     columns[START] = (gaps + columns[SIZE]).cumsum() - columns[SIZE]
     return columns
+
+
+def iterate_stored_pages(root: layout.Root, store: Store) -> Iterator[IndexPage]:
+    """Yield all pages of a build, with one request for each table object."""
+    offsets = compute_offsets(unpack_integers(root.page_sizes)) * root.page_alignment
+    bounds = pairwise([*root.table_first_pages, len(offsets) - 1])
+    for table_number, (start, stop) in enumerate(bounds):
+        name, inline = layout.get_table_name(root.fingerprint, table_number), root.inline_table
+        data = memoryview(zstandard.decompress(inline) if inline else store.read_object(name))
+        for number in range(start, stop):
+            seed = layout.get_page_seed(root.fingerprint, number)
+            page = data[offsets[number] - offsets[start] :]
+            yield layout.decode_object(page, IndexPage, name, seed)
 
 
 class LoadedPage:

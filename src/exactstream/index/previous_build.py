@@ -71,10 +71,12 @@ class PreviousBuild(NamedTuple):
     def has_imported(self, other: "PreviousBuild") -> bool:
         return self.table.imported_fingerprint == other.compute_import_key()
 
+    def find_build(self, location: str) -> "PreviousBuild | None":
+        """Return this build or `other_build`, whichever is at `location`."""
+        return next((b for b in (self, self.other_build) if b and b.location == location), None)
+
     def find_table(self, location: str) -> FileTable | None:
-        """Return the table of this build or of `other_build`, whichever is at `location`."""
-        builds = filter(None, [self, self.other_build])
-        return next((build.table for build in builds if build.location == location), None)
+        return build.table if (build := self.find_build(location)) else None
 
 
 def find_previous_build(

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
+from functools import partial
 
 import numpy as np
 import zstandard
@@ -47,6 +48,7 @@ def publish_index(
     table: FileTable,
     summaries: Sequence[ScannedFile],
     copy: layout.CopyLayout | None,
+    lookup_hash: int,
     store: Store,
     check_build: Callable[[], None],
 ) -> None:
@@ -58,15 +60,17 @@ def publish_index(
     files = table.files
     root = layout.Root(plan.key, plan.data_location, store.location, files[0].path, copy=copy)
     root.file_count, root.row_count = len(files), sum(file.row_count for file in files)
-    root.has_key_columns = bool(plan.options.key_columns)
+    root.has_key_columns, root.lookup_hash = bool(plan.options.key_columns), lookup_hash
     root.token_row_count = sum(s.row_count for s in summaries if s.format_name in TOKEN_FORMATS)
     objects: ScannedObjects = (
         (scanned.describe_file(file.path, file.size), scanned)
         for file, scanned in iterate_scanned_files(plan, store)
     )
     if copy:
-        summaries = [scanned.get_summary() for _, scanned in iterate_copy_objects(copy, store)]
-        objects = iterate_copy_objects(copy, store)
+        build = plan.previous_build if plan.kept_files else None
+        iterate_objects = partial(iterate_copy_objects, copy, store, build and build.root)
+        summaries = [scanned.get_summary() for _, scanned in iterate_objects()]
+        objects = iterate_objects()
     root.block_count = sum(summary.block_count for summary in summaries)
     root.stored_byte_count = sum(summary.stored_byte_count for summary in summaries)
     root.decoded_byte_count = sum(summary.decoded_byte_count for summary in summaries)

@@ -5,7 +5,7 @@ key* the column names. `value_keys.py` describes the others.
 Changing a result here requires a new index version. See journal/row-keys.md.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 
 import numpy as np
@@ -97,20 +97,27 @@ def iterate_file_keys(
         if (part := rows.slice_rows(start, start + _CHUNK_ROW_COUNT)).row_count:
             data = last_chunk if chunk_hash is None else _read_key_object(store, chunk_hash)[1]
             keys = np.frombuffer(zstandard.decompress(data), "<i8").reshape(KEY_COUNT, -1).T
-            indices = part.find_row_ids(np.arange(part.row_count))
-            yield start + indices, keys[indices]
+            if part.row_count == len(keys):
+                yield np.arange(start, start + len(keys)), keys
+            else:
+                indices = part.find_row_ids(np.arange(part.row_count))
+                yield start + indices, keys[indices]
 
 
-def delete_damaged_keys(store: Store, file_digests: Iterable[int]) -> None:
-    def check_file(file_digest: int) -> None:
+def delete_damaged_keys(store: Store, file_digests: Collection[int]) -> bool:
+    """Return whether the keys of any of those files were damaged."""
+
+    def check_file(file_digest: int) -> bool:
         try:
             for chunk_hash in _read_key_object(store, file_digest)[0]:
                 _read_key_object(store, chunk_hash)
         except (FileNotFoundError, DataError):
             store.delete_objects([get_key_name(file_digest)])
+            return True
+        return False
 
-    digests = list(list_keyed_digests(store).intersection(file_digests))
-    map_requests(check_file, digests, is_concurrent=store.has_high_latency)
+    digests = list(list_keyed_digests(store).intersection(file_digests)) if file_digests else []
+    return any(map_requests(check_file, digests, is_concurrent=store.has_high_latency))
 
 
 def copy_file_keys(source: Store, target: Store, file_digests: Iterable[int]) -> None:

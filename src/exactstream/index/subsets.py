@@ -75,30 +75,42 @@ def slice_inherited_values(data: bytes, start: int, stop: int) -> bytes:
     return encode_inherited_values(*pairs[:, (start <= pairs[0]) & (pairs[0] < stop)])
 
 
-def compute_row_values(file: IndexedFile, row_indices: IntArray) -> IntArray:
-    """Return the subset values of rows of `file`, as integers of `VALUE_BITS` bits."""
-    chunks = compute_subset_chunks([file])
-    chunk_ids = chunks.first_row_ids.searchsorted(row_indices, "right") - 1
-    first_indices, lengths, rotations = (column[chunk_ids] for column in chunks)
-    stops = row_indices - first_indices + 1 << VALUE_BITS
-    values: IntArray = ((stops - 1) // lengths - rotations) % (1 << VALUE_BITS)
-    indices, inherited_values = _decode_inherited_values(file.inherited_values)
-    is_inherited = np.isin(row_indices, indices)
-    values[is_inherited] = inherited_values[indices.searchsorted(row_indices[is_inherited])]
-    return values
-
-
-def select_subset(files: Sequence[IndexedFile], subset: tuple[float, float]) -> RowRanges:
-    """Return the row IDs whose value is at least `subset[0]` and below `subset[1]`."""
-    rows = select_chunk_rows(compute_subset_chunks(files), subset)
+def _collect_inherited_values(files: Sequence[IndexedFile]) -> IntArray:
+    """Return the row IDs that have an inherited value, and those values."""
     parts = [
         _decode_inherited_values(file.inherited_values) + np.array([[offset], [0]])
         for file, offset in zip(files, compute_file_offsets(files).tolist(), strict=False)
         if file.inherited_values
     ]
-    if not parts:
+    return np.hstack([np.empty((2, 0), np.int64), *parts])
+
+
+class SubsetValues:
+    """The subset values of the rows of `files`, which are numbered from 0."""
+
+    def __init__(self, files: Sequence[IndexedFile]) -> None:
+        self._chunks = compute_subset_chunks(files)
+        self._inherited_ids, self._inherited_values = _collect_inherited_values(files)
+
+    def compute_values(self, row_ids: IntArray) -> IntArray:
+        """Return integers of `VALUE_BITS` bits."""
+        chunk_ids = self._chunks.first_row_ids.searchsorted(row_ids, "right") - 1
+        first_row_ids, lengths, rotations = (column[chunk_ids] for column in self._chunks)
+        stops = row_ids - first_row_ids + 1 << VALUE_BITS
+        values: IntArray = ((stops - 1) // lengths - rotations) % (1 << VALUE_BITS)
+        if len(self._inherited_ids):
+            indices = self._inherited_ids.searchsorted(row_ids)
+            is_inherited = self._inherited_ids.take(indices, mode="clip") == row_ids
+            values[is_inherited] = self._inherited_values[indices[is_inherited]]
+        return values
+
+
+def select_subset(files: Sequence[IndexedFile], subset: tuple[float, float]) -> RowRanges:
+    """Return the row IDs whose value is at least `subset[0]` and below `subset[1]`."""
+    rows = select_chunk_rows(compute_subset_chunks(files), subset)
+    row_ids, values = _collect_inherited_values(files)
+    if not len(row_ids):
         return rows
-    row_ids, values = np.concatenate(parts, axis=1)
     start, stop = (round(bound * 2**VALUE_BITS) for bound in subset)
     added_ids = row_ids[(start <= values) & (values < stop)]
     rows = rows.subtract_rows(RowRanges(row_ids, row_ids + 1))

@@ -4,6 +4,9 @@ A group's *manifest* is written before its objects, so that a takedown finds tho
 """
 
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from itertools import groupby
+from operator import itemgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -19,6 +22,7 @@ from exactstream.index.layout import (
     CopyGroup,
     CopyLayout,
     IndexPage,
+    Root,
     decode_object,
     describe_copy_object,
     encode_object,
@@ -82,14 +86,46 @@ def list_finished_block_tables(store: Store) -> set[str]:
     return names.intersection(name + BLOCK_TABLE_SUFFIX for name in names)
 
 
+def _iterate_paged_blocks(root: Root, store: Store) -> Iterator[tuple[str, IntArray]]:
+    """Yield the name and the blocks of each object in the pages of `root`, up to any damage."""
+
+    def iterate_parts() -> Iterator[tuple[str, IntArray]]:
+        for page in pages.iterate_stored_pages(root, store):
+            parts = np.split(unpack_block_table(page.columns), page.file_first_blocks[1:])
+            yield from zip((file.path for file in page.files), parts, strict=True)
+
+    with suppress(FileNotFoundError, DataError):
+        for name, parts in groupby(iterate_parts(), itemgetter(0)):
+            yield name, np.concatenate([blocks for _, blocks in parts])
+
+
+def _iterate_blocks(
+    layout: CopyLayout, store: Store, previous: Root | None
+) -> Iterator[tuple[str, IntArray]]:
+    """The pages of the `previous` build spare a request for each object that it has too."""
+    names = [name for group in layout.groups for name in list_block_table_names(group)]
+    start, sizes = 0, dict(store.list_objects(COPY_DIRECTORY) if previous else ())
+    indices = {name.removesuffix(BLOCK_TABLE_SUFFIX): index for index, name in enumerate(names)}
+
+    def read_blocks(part: list[str]) -> Iterator[tuple[str, IntArray]]:
+        tables = map(unpack_block_table, iterate_stored_results(part, store, list[bytes]))
+        return zip((name.removesuffix(BLOCK_TABLE_SUFFIX) for name in part), tables, strict=True)
+
+    for name, blocks in _iterate_paged_blocks(previous, store) if previous else ():
+        # A lost object may have been copied again, by another version of the compressor.
+        if indices.get(name, -1) >= start and sizes.get(name) == blocks[:, pages.SIZE].sum():
+            yield from read_blocks(names[start : indices[name]])
+            yield name, blocks
+            start = indices[name] + 1
+    yield from read_blocks(names[start:])
+
+
 def iterate_copy_objects(
-    layout: CopyLayout, store: Store
+    layout: CopyLayout, store: Store, previous: Root | None
 ) -> Iterator[tuple[FileRecord, ScannedFile]]:
     """Describe each object, in stored order, as a scan describes a data file."""
-    names = [name for group in layout.groups for name in list_block_table_names(group)]
-    for name, columns in zip(names, iterate_stored_results(names, store, list[bytes]), strict=True):
-        blocks = unpack_block_table(columns)
-        totals, file = blocks.sum(0), describe_copy_object(name.removesuffix(BLOCK_TABLE_SUFFIX))
+    for name, blocks in _iterate_blocks(layout, store, previous):
+        totals, file = blocks.sum(0), describe_copy_object(name)
         scanned = ScannedFile(
             sidecar_name=file.path,
             block_values=blocks.tobytes(),
