@@ -143,6 +143,8 @@ class Batch:
         dropped_row_ids: On an epoch's last batch, this rank's rows that `drop_last` dropped.
         collated: The result of the loader's `collate` function; None for an empty batch. With a
             `MicrobatchCollator` or `max_microbatch_tokens`, use that of each microbatch instead.
+        next_position: With `elastic=True`, a JSON value with which `join_group` continues after
+            this batch. It is the same on all ranks. Otherwise None.
     """
 
     def __init__(
@@ -162,6 +164,7 @@ class Batch:
         self.is_last_in_epoch = step.is_last_in_epoch
         self.dropped_row_ids = step.dropped_row_ids
         self.collated = collated
+        self.next_position: dict[str, Any] | None = None
         self._step = step
         self._format = batch_format
         self._boundary = step.boundary

@@ -7,36 +7,32 @@ import threading
 import weakref
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
+from functools import cached_property
 from types import TracebackType
-from typing import Any, NoReturn, Self
+from typing import TYPE_CHECKING, Any, NoReturn, Self
 
-from exactstream.batch import Batch, find_boundary
-from exactstream.checkpoint.records import Checkpoint, encode_metadata
-from exactstream.errors import ConfigurationError
+from exactstream.batch import Batch
+from exactstream.checkpoint.records import Checkpoint
+from exactstream.errors import ConfigurationError, GroupError
 from exactstream.metrics import LoaderMetrics
 from exactstream.options import BalanceOptions, BatchSizes, LoaderOptions, PackingOptions, Source
+from exactstream.order.batch_sizes import apply_targets
 from exactstream.order.state import JobSettings
-from exactstream.order.steps import StepBoundary
 from exactstream.runtime import configuration, misuse
+from exactstream.runtime.base_run import BaseRun
 from exactstream.runtime.configuration import MAX_SPLIT_COUNT
 from exactstream.runtime.launch_failure import broadcast_errors
 from exactstream.runtime.lifecycle import OTHER_PROCESS_MESSAGE, is_failure
-from exactstream.runtime.metrics import collect_metrics
 from exactstream.runtime.resources import LoaderResources
-from exactstream.runtime.run import Run
-from exactstream.runtime.state_dict import StateDictTracker, create_state_dict
+from exactstream.runtime.static_backend import StaticBackend
 from exactstream.storage import Location
 from exactstream.transform.failures import describe_error_types
 from exactstream.validation import check_integer, check_number, check_optional_count
 
+if TYPE_CHECKING:
+    from exactstream.runtime.elastic_backend import ElasticBackend
+
 _DEFAULT_OPTIONS = LoaderOptions()
-_MISSING_BATCH_MESSAGE = (
-    "after_batch is required once the loader has returned a batch, because the loop may not have "
-    "trained on every batch that it has read. Pass the last trained batch: "
-    "save_checkpoint(after_batch=batch) or state_dict(after_batch=batch). With "
-    "torch.distributed.checkpoint.save, store loader.state_dict(after_batch=batch) instead of the "
-    "loader. If no batch has been trained in this run, there is nothing new to save"
-)
 _exception_numbers = itertools.count()
 
 
@@ -79,6 +75,7 @@ class Loader:
         packing: If set, a batch holds `PackedSequence` objects instead of rows.
         balance: Assigns each step's items to the ranks by cost. By default, only their counts are
             balanced.
+        elastic: Whether the job resizes in place. The loader then has no rank until `join_group`.
         options: Prefetch, transform, timeout, storage and retention settings.
 
     Raises:
@@ -126,17 +123,22 @@ class Loader:
         columns: Sequence[str] | None = None,
         packing: PackingOptions | None = None,
         balance: BalanceOptions | None = None,
+        elastic: bool = False,
         options: LoaderOptions = _DEFAULT_OPTIONS,
     ) -> None:
         saves_checkpoints = checkpoint_location is not None and not read_only
         misuse.check_data_loader_worker(saves_checkpoints=saves_checkpoints)
-        self._needs_world_size_check = world_size is None
+        if elastic:
+            configuration.check_elastic_arguments(
+                rank, world_size, saves_checkpoints=saves_checkpoints
+            )
+            rank, world_size = 0, 1
         topology = configuration.resolve_topology(rank, world_size, replica_index, replica_count)
-        self.rank, self.world_size = topology.rank, topology.world_size
         self.replica_index, self.replica_count = topology.replica_index, topology.replica_count
-        self._is_stop_requested = False
-        self._last_batch_boundary: StepBoundary | None = None  # Of the last batch returned.
-        self._is_exhausted = False
+        if elastic:  # Each replica has a pipeline of its own, and no launch waits for this worker.
+            topology = configuration.Topology(0, 1, 0, 1)
+        else:
+            self.rank, self.world_size = topology.rank, topology.world_size
         self._fetch_hooks: list[Callable[[], None]] = []  # Called at the start of each `next()`.
         self._earlier_exception_key = _identify_active_exception()
         self._pass_tracker = misuse.PassTracker(epoch_count)
@@ -160,8 +162,9 @@ class Loader:
                     accepted_transform_versions
                 ),
             )
-            self._resources = LoaderResources(
-                configuration.set_batch_sizes(job, global_batch_size, topology.world_size),
+            job = configuration.set_batch_sizes(job, global_batch_size, topology.world_size)
+            self._resources = resources = LoaderResources(
+                apply_targets(job) if elastic else job,
                 configuration.resolve_sources(index_location, epoch_count, columns, options),
                 topology,
                 options,
@@ -173,43 +176,64 @@ class Loader:
                 saves_checkpoints=saves_checkpoints,
                 supersede=bool(supersede),
             )
-        self._state = StateDictTracker(self._resources)
-        self._start_run(None, None)
+        backend: StaticBackend | ElasticBackend
+        if elastic:
+            # A static job starts sooner without these modules.
+            from exactstream.runtime import elastic_backend
+
+            backend = elastic_backend.ElasticBackend(
+                resources, self.replica_index, self.replica_count
+            )
+        else:
+            backend = StaticBackend(resources, is_world_size_detected=world_size is None)
+        self._backend = backend
+        # Closing can wait for other ranks, so it must not run in the garbage collector's thread.
+        closer = threading.Thread(target=backend.close, args=(None, None), daemon=True)
+        self._finalizer = weakref.finalize(self, closer.start)
+        self._finalizer.atexit = False
+
+    @cached_property
+    def rank(self) -> int:
+        """With `elastic=True`, that of the last successful `join_group`."""
+        raise GroupError("an elastic loader has no rank before join_group")
+
+    @cached_property
+    def world_size(self) -> int:
+        """With `elastic=True`, that of the last successful `join_group`."""
+        raise GroupError("an elastic loader has no world_size before join_group")
 
     @property
     def resumed_checkpoint(self) -> Checkpoint | None:
-        """The checkpoint from which this run started."""
-        return self._state.find_resumed_checkpoint(self._run)
+        """The checkpoint from which this run started. An elastic loader reads it at first use."""
+        return self._backend.find_resumed_checkpoint()
 
     @property
     def global_batch_size(self) -> int:
         """The size of the next step."""
-        job = self._resources.pipeline.job
-        if not job.batch_size_changes:
-            return job.global_batch_size
-        self._run.lifecycle.wait_until_started()
-        return job.get_batch_size(self._run.delivery.next_step)
+        return self._backend.get_batch_size()
 
     @property
     def split_count(self) -> int:
         """The number of row streams that the ranks share. Waits until the run has started."""
-        self._run.lifecycle.wait_until_started()
-        return self._run.split_count
+        return self._backend.get_split_count()
 
     @property
     def run_number(self) -> int:
-        """Increases with each run on a checkpoint location. 0 if the run saves no checkpoints."""
-        self._run.lifecycle.wait_until_started()
-        return self._run.run_number
+        """Increases with each run or group on a checkpoint location. 0 without checkpoints."""
+        return self._backend.get_run_number()
 
     @property
     def dropped_row_ids(self) -> dict[int, list[int]]:
         """By epoch, this rank's rows that `drop_last` has dropped in this run."""
-        return self._run.delivery.dropped_row_ids
+        return self._backend.get_dropped_row_ids()
+
+    @property
+    def _run(self) -> BaseRun:
+        return self._backend.run
 
     def __enter__(self) -> Self:
         try:
-            _ = self.resumed_checkpoint  # Waits for the other workers.
+            self._backend.wait_until_started()
         except BaseException as error:
             self._close_run(error)
             raise
@@ -226,7 +250,7 @@ class Loader:
     def __setattr__(self, name: str, value: object) -> None:
         """Refuse to change an argument, which would have no effect. Subclasses may reuse names."""
         is_argument = name in _PARAMETER_NAMES and (type(self) is Loader or name in vars(self))
-        if is_argument and "_run" in vars(self) and vars(self).get(name, self) != value:
+        if is_argument and "_finalizer" in vars(self) and vars(self).get(name, self) != value:
             raise ConfigurationError(
                 f"{name} cannot be assigned. Save a checkpoint, close this loader, and create a "
                 f"new Loader with {name}={value!r}"
@@ -245,21 +269,7 @@ class Loader:
     def __next__(self) -> Batch:
         for hook in self._fetch_hooks:
             hook()
-        if self._needs_world_size_check:
-            self._needs_world_size_check = not misuse.check_detected_world_size(self.world_size)
-        if not self._run.delivery.has_iterated:
-            misuse.check_caller()
-            self._state.check_implicit_resume(self._run)
-        reference = self._run.boundary_references.advance_reference(self._run.delivery.boundary)
-        if (entry := self._run.delivery.take_step()) is None:
-            self._is_exhausted = True
-            raise StopIteration
-        batch_format = self._resources.batch_format
-        batch = Batch(entry.step, entry.collated, batch_format, self._batch_owner, reference)
-        # No call may follow: the interpreter runs signal handlers only at calls and in loops.
-        self._last_batch_boundary = batch._boundary
-        self._run.delivery.boundary_before_step = None
-        return batch
+        return self._backend.take_batch()
 
     def __bool__(self) -> bool:
         return True
@@ -270,6 +280,50 @@ class Loader:
 
     def __reduce__(self) -> NoReturn:
         raise ConfigurationError(OTHER_PROCESS_MESSAGE)
+
+    def join_group(
+        self,
+        *,
+        group_id: int | str,
+        rank: int,
+        world_size: int,
+        step: int,
+        position: Any = None,
+        timeout_seconds: float = 60.0,
+    ) -> None:
+        """Leave the current group, and wait until all members of a new one have called this.
+
+        `next()` then returns this rank's share of `step`. The loader stays usable after a
+        `GroupError`, after an exception that interrupts a wait, and after the end of the data.
+
+        Args:
+            group_id: The same on all members, and never used for another group.
+            rank, world_size: The data-parallel position in this group.
+            step: The steps that the model has consumed. It may lie behind or ahead of this worker.
+            position: The `next_position` of the model's last batch. With `ElasticBatchSize`, it is
+                required except at step 0 and at the resumed checkpoint.
+            timeout_seconds: How long a member may be missing, in this call and later in `next()`.
+
+        Raises:
+            GroupError: A member is missing, or the members disagree. Join another group.
+            ConfigurationError: An argument is invalid, the loader is not elastic, or a group
+                without a survivor joins before `resumed_checkpoint`.
+            RolledBackError, RunSupersededError: A rollback or a newer launch has ended this launch.
+        """
+        backend = self._get_elastic_backend("join_group")
+        request = backend.join_group(group_id, rank, world_size, step, position, timeout_seconds)
+        vars(self).update(rank=request.rank, world_size=request.world_size)
+        self._pass_tracker.reset()
+
+    def announce_departure(self) -> None:
+        """Have this worker's splits and coordinator move to others, because it will soon leave.
+
+        It remains a member. Any thread or signal handler may call this, and it never blocks.
+
+        Raises:
+            ConfigurationError: The loader is not elastic.
+        """
+        self._get_elastic_backend("announce_departure").run.announce_departure()
 
     def save_checkpoint(
         self,
@@ -292,23 +346,15 @@ class Loader:
         Returns:
             A future that resolves once the checkpoint is committed. It raises `CheckpointError`
             with the missing ranks on a refusal, or `CheckpointOutcomeUnknownError`. Iteration
-            continues after a failure, but raises after three in a row.
+            continues after a failure, but raises after three in a row. A refusal because of a
+            change of the group, as for a batch of an earlier group, does not count.
 
         Raises:
             ConfigurationError: The loader saves no checkpoints, `metadata` is not JSON of at most
                 1 MiB and 200 levels, `after_batch` is missing, is another loader's or precedes the
                 previous checkpoint, or a required `load_state_dict` is missing.
         """
-        boundary = self._get_boundary(after_batch)
-        self._state.check_implicit_resume(self._run)
-        is_stored = self._resources.topology.worker == 0
-        metadata_json = encode_metadata(metadata if is_stored else None)
-        reference = (
-            after_batch._boundary_reference
-            if after_batch
-            else self._run.boundary_references.current
-        )
-        return self._run.saver.save_checkpoint(boundary, reference, metadata_json, commit_after)
+        return self._backend.save_checkpoint(metadata, after_batch, commit_after)
 
     def state_dict(self, *, after_batch: Batch | None = None) -> dict[str, Any]:
         """Commit a checkpoint and return a reference to it, the same on every worker.
@@ -325,11 +371,7 @@ class Loader:
             ConfigurationError: As in `save_checkpoint`.
             CheckpointError: The checkpoint was refused, or its outcome is unknown.
         """
-        self._get_boundary(after_batch)
-        if not self._run.delivery.has_iterated:
-            return self._state.create_start_state(self._run)
-        future = self.save_checkpoint(self._state.metadata, after_batch=after_batch)
-        return create_state_dict(future.result())
+        return self._backend.create_state(after_batch)
 
     def mark_state_saved(self, state: Mapping[str, Any]) -> None:
         """Declare that a model checkpoint with `state` is completely written.
@@ -341,7 +383,7 @@ class Loader:
         Raises:
             ConfigurationError: `state` is not a result of `state_dict`.
         """
-        self._state.mark_saved(state)
+        self._backend.mark_state_saved(state)
 
     def load_state_dict(self, state: Mapping[str, Any] | None) -> None:
         """Resume from the result of `state_dict`, or from step 0 if it is None.
@@ -355,22 +397,14 @@ class Loader:
             CheckpointError: The location lacks that checkpoint, or it has expired.
             RolledBackError: Loading `state` would undo a rollback.
         """
-        if (checkpoint_id := self._state.choose_restart(self._run, state)) is not None:
-            self._run.wait_for_restart_decision()
-            if not self._finalizer.detach():
-                raise ConfigurationError("the loader is closed")
-            self._run.close_for_restart()
-            self._start_run(checkpoint_id, self._run)
-            self._run.lifecycle.wait_until_started()
-        self._state.is_loaded = True
+        self._backend.load_state(state)
 
     def request_stop(self) -> None:
         """Make all workers agree on a step after which `should_stop` is True.
 
         One worker suffices. Any thread or signal handler may call this, and it never blocks.
         """
-        self._is_stop_requested = True
-        self._run.request_stop()
+        self._backend.request_stop()
 
     def should_stop(self, batch: Batch) -> bool:
         """Return whether all workers stop after `batch`. Each calls this after every step.
@@ -378,11 +412,11 @@ class Loader:
         Raises:
             CoordinationError: After `request_stop`, a worker did not answer in time.
         """
-        return self._run.should_stop(batch.step)
+        return self._backend.should_stop(batch.step)
 
     def get_metrics(self) -> LoaderMetrics:
         """Return this worker's counters. Any thread may call this, and it never blocks."""
-        return collect_metrics(self._run, self._resources.pipeline)
+        return self._backend.get_metrics()
 
     def close(self) -> None:
         """Wait for pending checkpoints and stop. During an exception, wait only a few seconds.
@@ -397,35 +431,12 @@ class Loader:
         self, error: BaseException | None, active_error: BaseException | None = None
     ) -> None:
         if self._finalizer.detach():
-            _close_resources(self._run, self._resources, error, active_error)
+            self._backend.close(error, active_error)
 
-    def _start_run(self, checkpoint_id: str | None, previous_run: Run | None) -> None:
-        try:
-            self._run = Run(self._resources, checkpoint_id, previous_run)
-        except BaseException:
-            self._resources.close()
-            raise
-        if self._is_stop_requested:
-            self._run.request_stop()
-        self._batch_owner = object()
-        # Closing can wait for other ranks, so it must not run in the garbage collector's thread.
-        arguments = (self._run, self._resources, None, None)
-        closer = threading.Thread(target=_close_resources, args=arguments, daemon=True)
-        self._finalizer = weakref.finalize(self, closer.start)
-        self._finalizer.atexit = False
-
-    def _get_boundary(self, after_batch: Batch | None) -> StepBoundary:
-        if not self._resources.saves_checkpoints:
-            raise ConfigurationError("checkpoints need a checkpoint_location and read_only=False")
-        self._run.delivery.check_usable()
-        if after_batch is None:
-            if self._last_batch_boundary is not None:
-                raise ConfigurationError(_MISSING_BATCH_MESSAGE)
-            return self._run.delivery.boundary
-        if (boundary := find_boundary(after_batch, self._batch_owner)) is None:
-            raise ConfigurationError(f"after_batch is not a batch of this loader: {after_batch!r}")
-        is_final = self._is_exhausted and boundary is self._last_batch_boundary
-        return self._run.delivery.boundary if is_final else boundary
+    def _get_elastic_backend(self, method_name: str) -> "ElasticBackend":
+        if isinstance(self._backend, StaticBackend):
+            raise ConfigurationError(f"{method_name} needs a Loader with elastic=True")
+        return self._backend
 
 
 _PARAMETER_NAMES = frozenset(inspect.signature(Loader).parameters)
@@ -439,17 +450,3 @@ def _identify_active_exception() -> int | None:
     if (error := sys.exception()) is None:
         return None
     return int(vars(error).setdefault("_exactstream_number", next(_exception_numbers)))
-
-
-def _close_resources(
-    run: Run,
-    resources: LoaderResources,
-    error: BaseException | None,
-    active_error: BaseException | None,
-) -> None:
-    if not run.lifecycle.is_in_own_process:
-        return
-    try:
-        run.close(error, active_error)
-    finally:
-        resources.close()

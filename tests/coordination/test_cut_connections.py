@@ -85,7 +85,8 @@ def test_report_that_outlasts_the_answer_timeout_arrives(arguments, proxy, start
     proxy.seconds_per_byte = 8e-6
     worker = start_rank_1(
         f"import exactstream.loader; {HEARTBEAT_CONSTANT} = 0.6\n",
-        "exactstream.loader.encode_metadata = lambda _: ' ' * 1_000_000",  # Like many bad rows.
+        # Like many bad rows.
+        "exactstream.runtime.static_backend.encode_metadata = lambda _: ' ' * 1_000_000",
         SAVING_PROGRAM,
     )
     with Loader(**arguments, rank=0) as loader:

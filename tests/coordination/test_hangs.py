@@ -25,7 +25,7 @@ from exactstream.coordination.transport.rendezvous import StoreRendezvous
 from exactstream.coordination.transport.server import CoordinatorServer
 from exactstream.coordination.worker import WorkerSession
 from exactstream.errors import CoordinationError
-from exactstream.runtime import run
+from exactstream.runtime import base_run, run
 from tests.coordination.worker_process import IDLE_PROGRAM
 from tests.support.loader_jobs import run_ranks, start_ranks
 from tests.support.progress import save_progress
@@ -36,7 +36,7 @@ pytestmark = pytest.mark.timeout(120)
 @pytest.fixture(autouse=True)
 def shorten_fixed_waits(monkeypatch):
     monkeypatch.setattr(worker_channel, "_REFUSAL_SECONDS", 1)
-    monkeypatch.setattr(run, "_ERROR_CHECKPOINT_SECONDS", 0.5)
+    monkeypatch.setattr(base_run, "_ERROR_CHECKPOINT_SECONDS", 0.5)
 
 
 @pytest.fixture
@@ -133,7 +133,9 @@ def test_preempted_job_that_exits_with_an_error_code_finishes_its_checkpoint(arg
         loader.request_stop()
         assert loader.should_stop(next(loader))
         save_progress(loader, commit_after=model_save)
-        threading.Timer(3 * run._ERROR_CHECKPOINT_SECONDS, model_save.set_result, [None]).start()
+        threading.Timer(
+            3 * base_run._ERROR_CHECKPOINT_SECONDS, model_save.set_result, [None]
+        ).start()
         raise SystemExit(1)
     assert [c.step for c in list_checkpoints(arguments["checkpoint_location"])] == [1]
 
@@ -166,7 +168,7 @@ def test_background_failure_reaches_the_caller(arguments, owner, name, error, mo
 
 
 def test_failure_to_send_a_report_fails_the_checkpoint(arguments, monkeypatch):
-    monkeypatch.setattr(run.Run, "_send_report", lambda *_: 1 / 0)
+    monkeypatch.setattr(run.Run, "send_report", lambda *_: 1 / 0)
     (future,) = start_ranks(1, lambda loader: save_progress(loader).result(), **arguments)
     assert "could not be reported: ZeroDivisionError" in str(future.exception())
 

@@ -8,7 +8,7 @@ pytestmark = pytest.mark.timeout(120)
 
 PROGRAM = """
 import threading
-from exactstream.runtime import run
+from exactstream.runtime import base_run
 
 def save_checkpoint(model_save_seconds):
     loader, model_save = Loader(**arguments), Future()
@@ -23,7 +23,7 @@ def fail_in_function():
     loader = save_checkpoint(3000)
     sys.exit(3)
 """
-SHORT_TIMEOUTS = "run._ERROR_CHECKPOINT_SECONDS = run._EXIT_SECONDS = 0.1\n"
+SHORT_TIMEOUTS = "base_run._ERROR_CHECKPOINT_SECONDS = base_run._EXIT_SECONDS = 0.1\n"
 
 
 def list_saved_steps(arguments):
@@ -58,7 +58,9 @@ def test_failing_program_exits_without_its_checkpoint(arguments, start_worker, e
     ],
 )
 def test_successful_program_finishes_its_checkpoint(arguments, start_worker, ending):
-    program = f"{PROGRAM}run._ERROR_CHECKPOINT_SECONDS = 0.1\nloader = save_checkpoint(1)\n{ending}"
+    program = (
+        f"{PROGRAM}base_run._ERROR_CHECKPOINT_SECONDS = 0.1\nloader = save_checkpoint(1)\n{ending}"
+    )
     assert start_worker(program).wait() == 0
     assert list_saved_steps(arguments) == [1]
 

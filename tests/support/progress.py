@@ -5,10 +5,10 @@ from exactstream import Batch
 
 def get_last_batch(loader):
     """Return a batch without rows at the position of the last one returned, or None before it."""
-    if loader._last_batch_boundary is None:
+    if loader._backend.last_batch_boundary is None:
         return None
     batch = Batch.__new__(Batch)
-    batch._boundary, batch._owner = loader._last_batch_boundary, loader._batch_owner
+    batch._boundary, batch._owner = loader._backend.last_batch_boundary, loader._backend.batch_owner
     batch._boundary_reference = loader._run.boundary_references.current
     return batch
 

@@ -42,6 +42,7 @@ from exactstream.order.events import Message
 
 _MAX_PING_SECONDS = 2.0
 _JOIN_PING_SECONDS = 0.5
+_FIRST_SEARCH_SECONDS = 2.0  # For live coordinators, before the first join. `now` starts at 0.
 # After this long, a join suspects that its members are connected to different coordinators.
 _SLOW_JOIN_SECONDS = 3.0
 
@@ -92,6 +93,7 @@ class MemberSession:
 
     def start(self, owners: Owners, fetcher: Fetcher) -> None:
         self._owners, self._fetcher = owners, fetcher
+        self._coordinators.set_search("")
 
     def send_to_leader(self, message: Message) -> None:
         self._coordinators.send_message(self._coordinators.leader_id, message)
@@ -211,13 +213,17 @@ class MemberSession:
     def check_timers(self, now: float) -> None:
         coordinators = self._coordinators
         for membership in self._list_memberships():
+            had_error = membership.error
             membership.check_timers(now)
+            if membership.error and not had_error:  # The leader may return, and must not wait.
+                self.send_to_leader(JoinCancel(self._join_number))
         self._earlier_memberships = [m for m in self._earlier_memberships if m.awaits_outcomes]
         self._send_pings(now)
         self._check_farewell()
         if not (join := self._join):
-            return
-        if now - self._join_time <= join.timeout_seconds:
+            if coordinators.links or now > _FIRST_SEARCH_SECONDS:
+                coordinators.set_search(None)
+        elif now - self._join_time <= join.timeout_seconds:
             self._find_coordinator(join, now)
         else:
             is_answered = any(entry.is_responsive(now) for entry in coordinators.links.values())

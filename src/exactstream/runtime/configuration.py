@@ -47,7 +47,7 @@ from exactstream.validation import (
 )
 
 MAX_SPLIT_COUNT = 1 << 20
-_MAX_WORLD_SIZE = 1 << 20
+MAX_WORLD_SIZE = 1 << 20
 
 logger = logging.getLogger(__name__)
 
@@ -71,7 +71,7 @@ class Topology:
 def resolve_topology(
     rank: int | None, world_size: int | None, replica_index: int, replica_count: int
 ) -> Topology:
-    replica_count = check_integer("replica_count", replica_count, 1, _MAX_WORLD_SIZE)
+    replica_count = check_integer("replica_count", replica_count, 1, MAX_WORLD_SIZE)
     if rank is None and world_size == 1:
         rank = 0
     if rank is None or world_size is None:
@@ -86,13 +86,28 @@ def resolve_topology(
                 f"the environment describes a world size of {detected_size}"
             )
         rank, world_size = detected_rank if rank is None else rank, detected_size
-    world_size = check_integer("world_size", world_size, 1, _MAX_WORLD_SIZE)
+    world_size = check_integer("world_size", world_size, 1, MAX_WORLD_SIZE)
     return Topology(
         check_rank(rank, world_size),
         world_size,
         check_integer("replica_index", replica_index, 0, replica_count - 1),
         replica_count,
     )
+
+
+def check_elastic_arguments(
+    rank: int | None, world_size: int | None, *, saves_checkpoints: bool
+) -> None:
+    if rank is not None or world_size is not None:
+        raise ConfigurationError(
+            "with elastic=True, pass rank and world_size to join_group, not to Loader; got "
+            f"rank={rank}, world_size={world_size}"
+        )
+    if not saves_checkpoints:
+        raise ConfigurationError(
+            "elastic=True needs a checkpoint_location and read_only=False, because the workers "
+            "keep the step log there"
+        )
 
 
 def resolve_sources(
@@ -207,16 +222,22 @@ def set_batch_sizes(
     """Return `job` with the sizes that the argument `global_batch_size` has at `world_size`."""
     first, changes = check_schedule("global_batch_size", global_batch_size, _describe_batch_size)
     targets = ((0, first), *changes)
-    job = apply_world_size(structs.replace(job, batch_size_targets=targets), world_size)
-    for step, target in targets:
+    job = choose_batch_sizes(structs.replace(job, batch_size_targets=targets), world_size)
+    is_elastic = any(target.multiple_of for _, target in targets)
+    return job if is_elastic else structs.replace(job, batch_size_targets=())
+
+
+def choose_batch_sizes(job: JobSettings, world_size: int) -> JobSettings:
+    """Return `job` with the sizes that its targets have at `world_size`, if they are valid."""
+    job = apply_world_size(job, world_size)
+    for step, target in job.batch_size_targets:
         if (size := job.get_batch_size(step)) > MAX_BATCH_SIZE:
             raise ConfigurationError(
                 f"ElasticBatchSize({target.size}, multiple_of={target.multiple_of}) gives "
                 f"global_batch_size={size} at world_size={world_size}, but the maximum is "
                 f"{MAX_BATCH_SIZE}; lower target or multiple_of"
             )
-    is_elastic = any(target.multiple_of for _, target in targets)
-    return job if is_elastic else structs.replace(job, batch_size_targets=())
+    return job
 
 
 def _describe_batch_size(name: str, value: object) -> BatchSizeTarget:

@@ -1,6 +1,5 @@
 """Passes a run's steps to the consumer, and records what it has consumed."""
 
-import logging
 import threading
 import time
 from collections import deque
@@ -10,10 +9,11 @@ from queue import Empty
 from exactstream.coordination.messages import Heartbeat
 from exactstream.errors import ConfigurationError, TransformError
 from exactstream.metrics import Stall
-from exactstream.order.steps import Step, StepBoundary
+from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.collation import Collator, FailedCollation
 from exactstream.pipeline.pending_batch import PendingBatch
 from exactstream.pipeline.step_queue import PrefetchedStep, StepQueue
+from exactstream.runtime.delivery_counters import DeliveryCounters
 from exactstream.runtime.lifecycle import RunLifecycle, RunState
 from exactstream.runtime.original_check import OriginalCheck
 from exactstream.runtime.saver import CheckpointSaver
@@ -22,14 +22,11 @@ from exactstream.runtime.skip_replay import SkipReplay
 
 _POLL_SECONDS = 0.1  # How often a stalled consumer checks whether the run has failed.
 
-logger = logging.getLogger(__name__)
 
-
-class StepDelivery:
+class StepDelivery(DeliveryCounters):
     """The network thread calls `set_step_queue` and `get_heartbeat`, the consumer's all others.
 
     Attributes:
-        training_start_time: When `take_step` last returned a step. None during the next call.
         boundary_before_step: Set while a step has left the queue but has not reached the consumer.
             The caller of `take_step` clears it as its last action. A signal handler can raise
             anywhere in between, and it then remains as the position of all later checkpoints.
@@ -48,14 +45,9 @@ class StepDelivery:
         *,
         saves_checkpoints: bool,
     ) -> None:
-        self.training_start_time: float | None = None
+        super().__init__()
         self.boundary_before_step: StepBoundary | None = None
-        self.consumer_thread_id = 0
-        self.startup_seconds: float | None = None
-        self.row_count = 0
-        self.bad_row_count = 0
         self.exchanged_stop_step = 0
-        self.dropped_row_ids: dict[int, list[int]] = {}
         self.skip_filter = SkipFilter()
         self.original_check: OriginalCheck | None = None
         self.delivery_event: threading.Event | None = None  # The session's, until the first step.
@@ -63,49 +55,15 @@ class StepDelivery:
         self._saver = saver
         self._collator = collator
         self._world_size = world_size
-        self._costs = (0.0, 0.0)  # The sums of the steps' mean and maximum cost.
         self._awaited_batch: PendingBatch | None = None
         self._saves_checkpoints = saves_checkpoints
         self._replayed_steps: deque[PrefetchedStep] | None = None  # They precede `step_queue`.
         self._collate_error: TransformError | None = None
-        self._create_time = time.monotonic()
-        # The finished waits' duration and the current one's start. Other threads read both at once.
-        self._waits: tuple[float, float | None] = (0.0, None)
-        self._call_count = 0
-
-    @property
-    def current_wait_seconds(self) -> float:
-        start_time = self._waits[1]
-        return time.monotonic() - start_time if start_time else 0.0
-
-    @property
-    def stall_seconds(self) -> float:
-        has_iterated, (seconds, start_time) = self.has_iterated, self._waits
-        return seconds + (time.monotonic() - start_time if start_time and has_iterated else 0.0)
-
-    @property
-    def mean_training_seconds(self) -> float | None:
-        """The mean time between two calls of `take_step`, if known and none is running."""
-        if not (
-            self.startup_seconds and self._call_count > 1 and (end := self.training_start_time)
-        ):
-            return None
-        seconds = end - self._create_time - self.startup_seconds - self._waits[0]
-        return seconds / (self._call_count - 1)
-
-    @property
-    def idle_fraction(self) -> float | None:
-        mean_cost, max_cost = self._costs
-        return max(0.0, 1 - mean_cost / max_cost) if max_cost else None
 
     @property
     def is_waiting_for_items(self) -> bool:
         """Whether the next step waits for the exchange."""
         return bool((pending := self._awaited_batch) and not pending.has_items)
-
-    @property
-    def has_iterated(self) -> bool:
-        return self.startup_seconds is not None
 
     @property
     def boundary(self) -> StepBoundary:
@@ -139,8 +97,8 @@ class StepDelivery:
                 "Save after the last trained batch, and resume with a new Loader, which delivers "
                 "that step. To stop from a signal handler, call request_stop instead of raising"
             )
-        stall_seconds, start_time = self._waits = self._waits[0], time.monotonic()
-        entry = self.training_start_time = None
+        entry = None
+        self.start_wait()
         try:
             if self._lifecycle.is_running and self.skip_filter.is_unused:
                 while (entry := self._take_prefetched_step()) and not entry.step.global_item_count:
@@ -150,7 +108,7 @@ class StepDelivery:
                 entry = self.skip_filter.take_step(self._take_prefetched_step, self.boundary)
             if entry:
                 entry = self._finish_collation(entry)
-                self._count_items(entry.step)
+                self.count_delivered_step(entry.step, self._world_size)
             else:
                 self.boundary_before_step = None
             if self.original_check and not (entry and self.has_iterated):
@@ -160,14 +118,7 @@ class StepDelivery:
                     self.check_usable()
             return entry
         finally:
-            now = time.monotonic()
-            if self.startup_seconds is None:
-                self._waits, self.consumer_thread_id = (0.0, None), threading.get_ident()
-                self.startup_seconds = now - self._create_time
-            else:
-                self._waits = (stall_seconds + (now - start_time), None)
-            self._call_count += 1
-            self.training_start_time = now if entry else None
+            self.end_wait(has_step=entry is not None)
 
     def replay_steps(self, replay: SkipReplay) -> None:
         """Pass steps to `replay` instead of the consumer, until it is complete or the run ends."""
@@ -234,24 +185,10 @@ class StepDelivery:
             raise self._collate_error
         return entry
 
-    def _count_items(self, step: Step) -> None:
-        self.row_count += len(step.rows)
-        mean_cost, max_cost = self._costs
-        if summary := step.summary:
-            self._costs = (mean_cost + summary.mean_cost, max_cost + summary.max_cost)
-        else:
-            mean_cost += step.global_item_count / self._world_size
-            self._costs = (mean_cost, max_cost + step.max_rank_item_count)
-
     def _consume_step(self, entry: PrefetchedStep) -> None:
         """Record the bad and dropped rows of a step, whether it is delivered or skipped."""
         step = entry.step
         self._consumed_boundary = step.boundary
-        self.bad_row_count += len(step.bad_rows)
+        self.count_consumed_step(step)
         if self._saves_checkpoints:
             self._saver.record_step(step)
-        if step.dropped_row_ids:
-            self.dropped_row_ids[step.epoch] = step.dropped_row_ids
-            logger.info(
-                "drop_last dropped row IDs %s of epoch %d", step.dropped_row_ids, step.epoch
-            )

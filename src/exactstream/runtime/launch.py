@@ -92,12 +92,20 @@ def _compute_key(identity: str) -> str:
 def create_run_log(resources: LoaderResources, settings: RunSettings) -> RunLog | None:
     if resources.checkpoint_store is None:
         return None
+    log_settings = create_run_log_settings(resources, settings, secrets.token_hex(16))
+    return RunLog(resources.checkpoint_store, log_settings)
+
+
+def create_run_log_settings(
+    resources: LoaderResources, settings: RunSettings, writer_id: str
+) -> RunLogSettings:
+    assert resources.checkpoint_store
     corpora = describe_corpora(resources.pipeline.indexes, resources.exclusion_requests)
     indexes = list(resources.pipeline.indexes.values())
-    log_settings = RunLogSettings(
+    return RunLogSettings(
         settings.job,
         settings.world_size,
-        secrets.token_hex(16),
+        writer_id,
         time.time(),
         settings.requested_checkpoint_id,
         resources.options.retained_checkpoint_count,
@@ -106,4 +114,3 @@ def create_run_log(resources: LoaderResources, settings: RunSettings) -> RunLog 
         partial(check_volume, resources.checkpoint_store, indexes),
         partial(record_volume, resources.checkpoint_store, indexes),
     )
-    return RunLog(resources.checkpoint_store, log_settings)

@@ -18,22 +18,14 @@ def collect_metrics(run: Run, settings: PipelineSettings) -> LoaderMetrics:
     delivery, step_queue = run.delivery, run.delivery.step_queue
     item_count, byte_count = step_queue.measure_prefetch()
     exchange = run.stage.exchange
-    metrics = LoaderMetrics(
+    metrics = replace(
+        run.collect_metrics(delivery),
         step=delivery.boundary.step,
-        row_count=delivery.row_count,
-        bad_row_count=delivery.bad_row_count,
         filtered_row_count=sum(delivery.boundary.filtered_row_counts.values()),
-        startup_seconds=delivery.startup_seconds,
-        stall_seconds=delivery.stall_seconds,
         queued_batch_count=step_queue.step_count,
         prefetched_row_count=item_count,
         prefetched_byte_count=byte_count,
-        saved_checkpoint_count=run.saver.saved_count,
-        failed_checkpoint_count=run.saver.failed_count,
-        last_checkpoint_seconds=run.saver.last_latency_seconds,
-        background_cpu_seconds=run.thread_timer.measure_seconds(),
         token_counts=step_queue.get_token_counts(),
-        idle_fraction=delivery.idle_fraction,
         received_byte_count=exchange.fetcher.received_byte_count if exchange else 0,
         relayed_byte_count=exchange.fetcher.relayed_byte_count if exchange else 0,
         stall=run.get_stall(),

@@ -67,12 +67,15 @@ class PassTracker:
     """
 
     def __init__(self, epoch_count: float | None) -> None:
+        self._epoch_count = epoch_count
+        self.reset()
+
+    def reset(self) -> None:
         self.is_exhausted = False
         self.batch_count = 0  # Of the current pass.
         self._previous_batch_count = 0
         self._pass_count = 0
         self._empty_pass_count = 0
-        self._epoch_count = epoch_count
 
     def start_pass(self) -> None:
         self._pass_count += 1

@@ -1,5 +1,6 @@
 """What a `Loader` opens once and passes to each of its runs."""
 
+import os
 from collections.abc import Callable, Mapping
 from contextlib import ExitStack
 from typing import Any
@@ -115,6 +116,11 @@ class LoaderResources:
             )
             self.collator = Collator(collate, self.batch_format) if collate else None
             self.close = cleanup.pop_all().close
+
+    def list_index_locations(self) -> tuple[bytes, ...]:
+        """Return the value of `RunSettings.index_locations`."""
+        indexes = self.pipeline.indexes.values() if self.checkpoint_store else ()
+        return tuple(os.fsencode(index.location) for index in indexes)
 
     def take_coordinator_process(self) -> ChildProcess | None:
         """Return the process for a new run's coordinator, if it needs one."""

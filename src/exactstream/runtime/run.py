@@ -1,9 +1,7 @@
 """One worker's part in one run: its prefetch, its checkpoints and its session."""
 
 import logging
-import os
 import threading
-from contextlib import ExitStack
 from functools import partial
 
 from msgspec.structs import replace
@@ -21,42 +19,37 @@ from exactstream.coordination.messages import (
 )
 from exactstream.coordination.transport.network import NetworkThread, RestartRequest
 from exactstream.errors import DataError, LaunchError, TooManyBadRowsError
-from exactstream.metrics import Stall, ThreadTimer
+from exactstream.metrics import Stall
 from exactstream.order.events import PlannerEvent, SequencerEvent
 from exactstream.order.state import JobSettings, JobState
 from exactstream.pipeline.step_queue import ResumeBlocks
 from exactstream.runtime.balance import warn_about_idle_ranks
+from exactstream.runtime.base_run import BaseRun
 from exactstream.runtime.boundary_references import BoundaryReferences
 from exactstream.runtime.delivery import StepDelivery
 from exactstream.runtime.exchange_stage import ExchangeStage
-from exactstream.runtime.exit_hook import ExitHook
 from exactstream.runtime.late_arrival import LateArrivalCheck
 from exactstream.runtime.launch import (
     create_rendezvous,
     create_run_log,
     release_subkey,
 )
-from exactstream.runtime.lifecycle import RunLifecycle, RunState, is_failure
+from exactstream.runtime.lifecycle import RunState
 from exactstream.runtime.original_check import OriginalCheck
 from exactstream.runtime.replaced_indexes import select_indexes
 from exactstream.runtime.resources import LoaderResources
-from exactstream.runtime.saver import CheckpointSaver
 from exactstream.runtime.skip_filter import SkipFilter
 from exactstream.runtime.skip_replay import SkipReplay, create_replay_pipeline, explain_data_error
 from exactstream.runtime.stall_monitor import StallMonitor
 from exactstream.transform.call_monitor import CallMonitor
 
 _KEPT_STEP_SHARE = 1 / 8  # Of `max_bytes`, for replayed steps that the run then delivers.
-# How long pending checkpoints may delay an exception of the consumer.
-_ERROR_CHECKPOINT_SECONDS = 5.0
-# The timeout of each wait for other ranks in a process that may be failing.
-_EXIT_SECONDS = 10.0
 _RESTART_WARNING_SECONDS = 30.0
 
 logger = logging.getLogger(__name__)
 
 
-class Run:
+class Run(BaseRun):
     """Connects one worker's pipeline, coordinator session and checkpoint saver for one run.
 
     The consumer's thread calls the first group of methods, the network thread the second.
@@ -67,17 +60,13 @@ class Run:
     def __init__(
         self, resources: LoaderResources, checkpoint_id: str | None, previous_run: "Run | None"
     ) -> None:
-        topology, timeouts = resources.topology, resources.options.timeouts
+        super().__init__(resources.options.timeouts)
+        topology = resources.topology
         self.resumed_checkpoint: Checkpoint | None = None
         self.run_number = 0
         self.split_count = 0
         self.call_monitors: list[CallMonitor] = []
-        self.thread_timer = ThreadTimer()
-        self.lifecycle = RunLifecycle()
         self.boundary_references = BoundaryReferences()
-        self.saver = CheckpointSaver(
-            self._send_report, self._send_dependency_result, timeouts.commit_after_seconds
-        )
         self.delivery = StepDelivery(
             self.lifecycle,
             self.saver,
@@ -89,15 +78,13 @@ class Run:
         self._stall_monitor = StallMonitor(self.delivery, self.lifecycle)
         self._start_state: JobState | None = None
         self._has_earlier_settings = False  # Whether the pipeline replays another order.
-        self._close_lock = threading.Lock()
-        indexes = resources.pipeline.indexes.values() if resources.checkpoint_store else ()
         settings = RunSettings(
             resources.pipeline.job,
             topology.world_size,
             topology.replica_count,
             resources.saves_checkpoints,
             checkpoint_id,
-            index_locations=tuple(os.fsencode(index.location) for index in indexes),
+            index_locations=resources.list_index_locations(),
             balance=resources.balance_settings,
         )
         self._rendezvous = rendezvous = create_rendezvous(resources, settings)
@@ -116,8 +103,7 @@ class Run:
             LateArrivalCheck(resources, settings, rendezvous, self.lifecycle).check_launch,
         )
         self._network.start()
-        self.saver.start_threads()
-        self._exit_hook = ExitHook(self._close_at_exit)
+        self._finish_setup()
 
     def request_stop(self) -> None:
         if self.lifecycle.is_in_own_process:
@@ -130,47 +116,6 @@ class Run:
 
     def get_stall(self) -> Stall | None:
         return self._network.session.stall if self.lifecycle.is_running else None
-
-    def close(
-        self,
-        error: BaseException | None = None,
-        active_error: BaseException | None = None,
-        *,
-        is_exiting: bool = False,
-    ) -> None:
-        """Wait for pending checkpoints and leave the run.
-
-        Args:
-            error: The consumer's exception. Pending checkpoints then get only a few seconds.
-            active_error: An exception that may yet be caught, as in `finally: loader.close()`.
-                It shortens the same waits, but the other ranks are not told of it.
-            is_exiting: Whether the interpreter is exiting, with an exit code that is unknown here.
-
-        Raises:
-            CheckpointError: The last checkpoint failed unobserved, and there is no `error`.
-        """
-        if not self.lifecycle.is_in_own_process:
-            return
-        active_error = error or active_error
-        release_seconds = _EXIT_SECONDS if is_exiting or is_failure(active_error) else None
-        with self._close_lock, ExitStack() as stack:
-            if not self.lifecycle.enter_state(RunState.CLOSED):
-                return
-            stack.callback(self._exit_hook.cancel)  # Until then, the exit waits for this call.
-            self._network.announce_closing(is_failing=isinstance(active_error, Exception))
-            if self.delivery.original_check:
-                self.delivery.original_check.is_cancelled = True
-            try:
-                timeout_seconds = self._choose_checkpoint_timeout(active_error, is_exiting)
-                checkpoint_error = self.saver.wait_for_outcomes(timeout_seconds)
-            except BaseException as interruption:
-                error = interruption
-                raise
-            finally:
-                self._stop_threads(error or self.lifecycle.error, release_seconds)
-            self.saver.wait_for_callbacks(timeout_seconds)
-        if checkpoint_error and not error:
-            raise checkpoint_error
 
     def wait_for_restart_decision(self) -> None:
         """Wait until all workers leave this run for another. Raise if one has taken a batch."""
@@ -186,15 +131,14 @@ class Run:
     def close_for_restart(self) -> None:
         self.close(None if self.lifecycle.is_started else RestartRequest())
 
-    def _choose_checkpoint_timeout(
-        self, error: BaseException | None, is_exiting: bool
-    ) -> float | None:
-        is_stopping = self._network.session.stop_participant.is_stopping
-        if is_stopping and isinstance(error, SystemExit | None):
-            return None  # A preempted job exits with a nonzero code so that it is restarted.
-        if is_failure(error):
-            return _ERROR_CHECKPOINT_SECONDS
-        return _EXIT_SECONDS if is_exiting else None
+    @property
+    def _is_stopping(self) -> bool:
+        return self._network.session.stop_participant.is_stopping
+
+    def _announce_closing(self, active_error: BaseException | None) -> None:
+        self._network.announce_closing(is_failing=isinstance(active_error, Exception))
+        if self.delivery.original_check:
+            self.delivery.original_check.is_cancelled = True
 
     def _stop_threads(self, error: BaseException | None, release_seconds: float | None) -> None:
         is_started = self.lifecycle.is_started
@@ -210,13 +154,6 @@ class Run:
             if self._rendezvous.in_process_group:
                 self._rendezvous.in_process_group.close()
 
-    def _close_at_exit(self, uncaught_error: BaseException | None) -> None:
-        # The thread that closes a garbage-collected loader may hold the lock, without a timeout.
-        timeout_seconds = self._choose_checkpoint_timeout(uncaught_error, is_exiting=True)
-        if self._close_lock.acquire(timeout=timeout_seconds or -1):
-            self._close_lock.release()
-            self.close(uncaught_error, is_exiting=True)
-
     def _fail_run(self, error: Exception) -> None:
         if self._has_earlier_settings and isinstance(error, DataError):
             error = explain_data_error(error)
@@ -230,10 +167,10 @@ class Run:
         except Exception as error:
             self._fail_run(error)
 
-    def _send_report(self, report: CursorReport) -> None:
+    def send_report(self, report: CursorReport) -> None:
         self._network.call_soon(self._network.session.report_cursors, report)
 
-    def _send_dependency_result(self, result: DependencyResult) -> None:
+    def send_dependency_result(self, result: DependencyResult) -> None:
         self._network.call_soon(self._network.session.report_dependency, result)
 
     def _send_event(self, generation: int, event: SequencerEvent | ResumeBlocks) -> None:
@@ -295,7 +232,7 @@ class Run:
         self.delivery.step_queue.handle_event(event)
 
     def finish_checkpoint(self, key: CheckpointKey, result: CheckpointEntry | Exception) -> None:
-        self.saver.finish_checkpoint(key, result)
+        self.saver.finish_checkpoint(self, key, result)
 
     def finish_session(self, error: Exception | None) -> None:
         cause = self.split_count and self.delivery.step_queue.describe_main_cause()

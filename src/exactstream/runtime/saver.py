@@ -9,7 +9,7 @@ from concurrent.futures import Future, wait
 from dataclasses import dataclass
 from functools import partial
 from queue import SimpleQueue
-from typing import Any
+from typing import Any, Protocol
 
 from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.checkpoint.records import Checkpoint, CheckpointEntry
@@ -59,8 +59,20 @@ class _ObservableFuture(Future[Checkpoint]):
         return error
 
 
+class ReportSender(Protocol):
+    """A run or a group. Keys and the order of checkpoints start anew with each."""
+
+    def send_report(self, report: CursorReport) -> None: ...
+
+    def send_dependency_result(self, result: DependencyResult) -> None: ...
+
+
+_RequestKey = tuple[ReportSender, CheckpointKey]
+
+
 @dataclass(slots=True)
 class _SaveRequest:
+    sender: ReportSender
     boundary: StepBoundary
     boundary_reference: object  # Held until the outcome. See `BoundaryReferences`.
     metadata_json: str
@@ -69,9 +81,13 @@ class _SaveRequest:
     future: _ObservableFuture
 
 
-def _get_sort_key(boundary: StepBoundary) -> tuple[int, int]:
+def _get_sort_key(boundary: StepBoundary) -> tuple[int, int, int]:
     """An epoch without a step moves the boundary to a later phase, at the same `step`."""
-    return boundary.step, -1 if boundary.phase_index is None else boundary.phase_index
+    return (
+        boundary.step,
+        -1 if boundary.phase_index is None else boundary.phase_index,
+        boundary.slot,
+    )
 
 
 def _check_order(previous: StepBoundary, boundary: StepBoundary) -> None:
@@ -89,26 +105,19 @@ class CheckpointSaver:
     in the consumer's thread. A request is either queued whole or not at all.
     """
 
-    def __init__(
-        self,
-        send_report: Callable[[CursorReport], None],
-        send_dependency_result: Callable[[DependencyResult], None],
-        commit_after_seconds: float,
-    ) -> None:
+    def __init__(self, commit_after_seconds: float) -> None:
         self.saved_count = 0
         self.failed_count = 0
         self.last_latency_seconds: float | None = None
         self.resume_blocks: deque[ResumeBlocks] = deque(maxlen=_RESUME_BLOCKS_COUNT)
-        self._send_report = send_report
-        self._send_dependency_result = send_dependency_result
         self._commit_after_seconds = commit_after_seconds
-        self._bad_rows: deque[tuple[tuple[int, int], list[BadRow]]] = deque()
-        self._requests: dict[CheckpointKey, _SaveRequest] = {}
+        self._bad_rows: deque[tuple[tuple[int, int, int], list[BadRow]]] = deque()
+        self._requests: dict[_RequestKey, _SaveRequest] = {}
         self._last_request: _SaveRequest | None = None
-        self._last_report: tuple[CheckpointKey, StepBoundary] | None = None
+        self._last_report: tuple[_RequestKey, StepBoundary] | None = None
         self._recent_futures: deque[Future[Checkpoint]] = deque(maxlen=_MAX_PENDING_COUNT)
         # Outcomes are counted in call order, although a refusal can overtake an earlier commit.
-        self._uncounted_outcomes: dict[CheckpointKey, CheckpointEntry | Exception | None] = {}
+        self._uncounted_outcomes: dict[_RequestKey, CheckpointEntry | Exception | None] = {}
         self._consecutive_failures: list[Exception] = []
         self._report_error: CheckpointError | None = None
         self._unreported_requests: SimpleQueue[_SaveRequest | None] = SimpleQueue()
@@ -129,6 +138,7 @@ class CheckpointSaver:
 
     def save_checkpoint(
         self,
+        sender: ReportSender,
         boundary: StepBoundary,
         reference: object,
         metadata_json: str,
@@ -138,21 +148,30 @@ class CheckpointSaver:
             raise ConfigurationError(
                 f"commit_after must be a concurrent.futures.Future, got {type(commit_after)}"
             )
-        if self._last_request:
+        if self._last_request and self._last_request.sender is sender:
             _check_order(self._last_request.boundary, boundary)
         if len(futures := self._recent_futures) == _MAX_PENDING_COUNT and not futures[0].done():
             wait([futures[0]])
         future = self._spare_futures.pop() if self._spare_futures else _ObservableFuture()
         request = _SaveRequest(
-            boundary, reference, metadata_json, commit_after, time.monotonic(), future
+            sender, boundary, reference, metadata_json, commit_after, time.monotonic(), future
         )
         self._unreported_requests.put(request)  # First: only a queued request gets an outcome.
         self._last_request = request
         self._recent_futures.append(future)
         return future
 
-    def finish_checkpoint(self, key: CheckpointKey, result: CheckpointEntry | Exception) -> None:
-        self._callback_thread.submit_task(partial(self._resolve_request, key, result))
+    def finish_checkpoint(
+        self,
+        sender: ReportSender,
+        key: CheckpointKey,
+        result: CheckpointEntry | Exception,
+        *,
+        is_counted: bool = True,
+    ) -> None:
+        """`is_counted` says whether a failure adds to those in a row that end the iteration."""
+        task = partial(self._resolve_request, (sender, key), result, is_counted)
+        self._callback_thread.submit_task(task)
 
     def check_failures(self) -> None:
         """Raise `CheckpointError` if the job should not go on without saving checkpoints."""
@@ -188,8 +207,8 @@ class CheckpointSaver:
 
     def _abandon_requests(self) -> None:
         for key in list(self._requests):
-            error = CheckpointError(f"the loader closed before it reported step {key[0]}")
-            self._resolve_request(key, error)
+            error = CheckpointError(f"the loader closed before it reported step {key[1][0]}")
+            self._resolve_request(key, error, True)
         self._callback_thread.close()
         self._callbacks_finished.set()
 
@@ -203,14 +222,15 @@ class CheckpointSaver:
 
     def _register_request(self, request: _SaveRequest) -> CheckpointKey:
         key = (request.boundary.step, 0)
-        if self._last_report:
-            (last_step, last_repeat), last_boundary = self._last_report
+        if self._last_report and self._last_report[0][0] is request.sender:
+            (_, (last_step, last_repeat)), last_boundary = self._last_report
             _check_order(last_boundary, request.boundary)
             if request.boundary.step == last_step:  # No batch lies between the two boundaries.
                 key = (last_step, last_repeat + 1)
                 request.boundary = max(request.boundary, last_boundary, key=_get_sort_key)
-        self._last_report = key, request.boundary
-        self._requests[key], self._uncounted_outcomes[key] = request, None
+        request_key = (request.sender, key)
+        self._last_report = request_key, request.boundary
+        self._requests[request_key], self._uncounted_outcomes[request_key] = request, None
         return key
 
     def _report_checkpoint(self, request: _SaveRequest) -> None:
@@ -222,14 +242,15 @@ class CheckpointSaver:
         try:
             if self._report_error:
                 raise self._report_error
-            self._send_report(self._create_report(key, request))
+            request.sender.send_report(self._create_report(key, request))
             if request.commit_after:
-                request.commit_after.add_done_callback(partial(self._report_dependency, key))
+                callback = partial(self._report_dependency, request.sender, key)
+                request.commit_after.add_done_callback(callback)
         except BaseException as error:
             # A later checkpoint would lack this one's bad rows, so none may be reported.
             failure = CheckpointError(f"step {key[0]} could not be reported: {error!r}")
             self._report_error = self._report_error or failure
-            self.finish_checkpoint(key, failure)
+            self.finish_checkpoint(request.sender, key, failure)
 
     def _create_report(self, key: CheckpointKey, request: _SaveRequest) -> CursorReport:
         boundary, entries = request.boundary, self.resume_blocks.copy()
@@ -249,19 +270,26 @@ class CheckpointSaver:
             boundary.sequence_checksum,
         )
 
-    def _report_dependency(self, key: CheckpointKey, commit_after: Future[Any]) -> None:
+    def _report_dependency(
+        self, sender: ReportSender, key: CheckpointKey, commit_after: Future[Any]
+    ) -> None:
         refusal = None
         if commit_after.cancelled():
             refusal = "commit_after was cancelled"
         elif (error := commit_after.exception()) is not None:
             message = format_message(error)[:1000]
             refusal = f"commit_after failed with {type(error).__name__}: {message}"
-        self._send_dependency_result(DependencyResult(key, refusal))
+        sender.send_dependency_result(DependencyResult(key, refusal))
 
-    def _resolve_request(self, key: CheckpointKey, result: CheckpointEntry | Exception) -> None:
+    def _resolve_request(
+        self, key: _RequestKey, result: CheckpointEntry | Exception, is_counted: bool
+    ) -> None:
         request = self._requests.pop(key)
         request.boundary_reference = None
-        self._count_outcome(key, result)
+        self._uncounted_outcomes[key] = result
+        if isinstance(result, Exception) and not is_counted:
+            del self._uncounted_outcomes[key]
+        self._count_outcomes()
         if isinstance(result, CheckpointEntry):
             self.saved_count += 1
             self.last_latency_seconds = time.monotonic() - request.start_time
@@ -272,8 +300,7 @@ class CheckpointSaver:
             logger.warning("A checkpoint failed: %s", result)
             request.future.set_exception(result)
 
-    def _count_outcome(self, key: CheckpointKey, result: CheckpointEntry | Exception) -> None:
-        self._uncounted_outcomes[key] = result
+    def _count_outcomes(self) -> None:
         for oldest_key, outcome in self._uncounted_outcomes.copy().items():
             if outcome is None:
                 break

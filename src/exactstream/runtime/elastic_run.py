@@ -1,0 +1,195 @@
+"""An elastic worker's threads: its network, its ownerships and its checkpoint saver."""
+
+import asyncio
+import secrets
+import socket
+import threading
+from collections.abc import Callable, Mapping
+from contextlib import ExitStack, closing
+
+from msgspec.structs import replace
+
+from exactstream.coordination.messages import ErrorDescription, RunSettings
+from exactstream.elastic.group_log import GroupLog
+from exactstream.elastic.launch import open_launch
+from exactstream.elastic.member import MemberSession
+from exactstream.elastic.member_group import JoinRequest
+from exactstream.elastic.messages import Hello, MemberPlan
+from exactstream.elastic.transport.network import ElasticNetwork
+from exactstream.errors import CoordinationError, GroupError
+from exactstream.exchange.fetcher import ItemFetcher
+from exactstream.exchange.items import ReceivedItems
+from exactstream.exchange.messages import PeerAddress
+from exactstream.runtime.base_run import BaseRun
+from exactstream.runtime.group_delivery import GroupContext, GroupDelivery
+from exactstream.runtime.launch import create_run_log_settings
+from exactstream.runtime.lifecycle import RunState
+from exactstream.runtime.owners import OwnerRuntime
+from exactstream.runtime.resources import LoaderResources
+from exactstream.threads import DaemonThreadPool
+
+_FETCHED_SHARE = 1 / 8  # Of `max_bytes`, for the batches that the consumer has not taken.
+_MONITOR_SECONDS = 1.0
+_ERROR_LEAVE_SECONDS = 0.5  # The timeout for the dismissal of a worker that has failed.
+_SESSION_CLOSE_SECONDS = 5.0
+
+
+class ElasticRun(BaseRun):
+    """Lasts as long as its loader, through all of its groups.
+
+    Attributes:
+        group: That of the last `join_group` call.
+        requested_checkpoint_id: From which a coordinator of this worker starts a launch.
+    """
+
+    def __init__(self, resources: LoaderResources, replica_count: int) -> None:
+        options, store = resources.options, resources.checkpoint_store
+        assert store
+        super().__init__(options.timeouts)
+        self.group: GroupDelivery | None = None
+        self.requested_checkpoint_id: str | None = None
+        self._is_stop_requested = False
+        self._resources, self._store = resources, store
+        self._settings = settings = RunSettings(
+            resources.pipeline.job,
+            1,
+            replica_count,
+            index_locations=resources.list_index_locations(),
+            balance=resources.balance_settings,
+        )
+        self._launch = launch = open_launch(store)
+        self._network = network = ElasticNetwork(
+            settings, options, store, launch, self.create_group_log, self._fail, resources.supersede
+        )
+        with ExitStack() as cleanup:
+            listening_socket, address = network.open_exchange_socket()
+            cleanup.enter_context(listening_socket)
+            worker_id, host_name = secrets.randbits(63), socket.gethostname()
+            hello = Hello(
+                worker_id, host_name, settings.compute_digest(), address, settings=settings
+            )
+            max_bytes = _FETCHED_SHARE * options.prefetch.max_bytes
+            self._session = session = MemberSession(hello, network, options.timeouts, max_bytes)
+            self.owners = OwnerRuntime(
+                resources, network.call_soon, session.send_to_leader, self._fail_soon
+            )
+            cleanup.callback(self.owners.close)
+            self.fetcher = ItemFetcher(
+                launch.secret.encode(),
+                worker_id,
+                self.owners,
+                session.send_to_leader,
+                self.owners.transform_rows,
+            )
+            self.handle_relay = self.fetcher.handle_relay
+            self._context = GroupContext(
+                session,
+                self.call_with_time,
+                self.lifecycle,
+                self.saver,
+                resources.collator,
+                DaemonThreadPool(1, "collate"),
+                options.timeouts.peer_seconds,
+            )
+            cleanup.callback(self._context.collate_thread.close)
+            self.lifecycle.enter_state(RunState.RUNNING)
+            network.call_soon(session.start, self.owners, self)
+            network.start(session)
+            cleanup.callback(network.close)
+            network.call_soon(self._start_tasks, listening_socket)
+            self._finish_setup()
+            self._cleanup = cleanup.pop_all()
+
+    def create_group_log(self) -> GroupLog:
+        settings = replace(self._settings, requested_checkpoint_id=self.requested_checkpoint_id)
+        writer_id = self._launch.create_writer_id()
+        return GroupLog(self._store, create_run_log_settings(self._resources, settings, writer_id))
+
+    def join_group(self, request: JoinRequest) -> GroupDelivery:
+        """Return once the group has started."""
+        group, previous = GroupDelivery(request, self._context), self.group
+        try:
+            self.group = group
+            if previous and previous.stop_participant.is_stopping:
+                self._is_stop_requested = True
+            if self._is_stop_requested:
+                group.stop_participant.is_requested = True
+            self.call_with_time(self._session.join_group, group.membership)
+            group.wait_for_start()
+        except BaseException as error:
+            if not group.error:
+                group.error = GroupError(f"{type(error).__name__} interrupted join_group")
+                self._network.call_soon(self._session.cancel_join, group.membership)
+            raise
+        return group
+
+    def announce_departure(self) -> None:
+        if self.lifecycle.is_in_own_process:
+            self._network.call_soon(self._session.announce_departure)
+
+    def request_stop(self) -> None:
+        self._is_stop_requested = True
+        if self.lifecycle.is_in_own_process and (group := self.group):
+            group.stop_participant.is_requested = True
+            self._network.call_soon(group.membership.request_stop)
+
+    def call_with_time(self, function: Callable[..., object], *arguments: object) -> None:
+        self._network.call_soon(lambda: function(*arguments, self._network.get_time()))
+
+    def start_fetch(
+        self,
+        plan: MemberPlan,
+        addresses: Mapping[int, PeerAddress],
+        finish: Callable[[ReceivedItems | Exception], None],
+    ) -> Callable[[], object]:
+        async def fetch_batch() -> None:
+            try:
+                result: ReceivedItems | Exception = await self.fetcher.fetch_batch(plan, addresses)
+            except Exception as error:
+                result = error
+            finish(result)
+
+        return self._network.start_task(fetch_batch()).cancel
+
+    @property
+    def _is_stopping(self) -> bool:
+        group = self.group
+        return self._is_stop_requested or bool(group and group.stop_participant.is_stopping)
+
+    def _announce_closing(self, active_error: BaseException | None) -> None:
+        """The coordinator learns of it from the `Farewell`."""
+
+    def _stop_threads(self, error: BaseException | None, release_seconds: float | None) -> None:
+        dismissed, closed = threading.Event(), threading.Event()
+        seconds = _ERROR_LEAVE_SECONDS if error else release_seconds or self._context.peer_seconds
+        description = ErrorDescription.from_error(error) if error else None
+
+        def close_session() -> None:
+            self._session.close(CoordinationError("the loader is closed"))
+            closed.set()
+
+        with closing(self.saver), self._cleanup:
+            try:
+                self._network.call_soon(self._session.leave, description, dismissed.set)
+                dismissed.wait(seconds)
+            finally:
+                self._network.call_soon(close_session)
+                closed.wait(_SESSION_CLOSE_SECONDS)
+
+    def _start_tasks(self, listening_socket: socket.socket) -> None:
+        self._network.start_task(self.fetcher.serve_peers(listening_socket))
+        self._network.start_task(self._monitor_calls())
+
+    async def _monitor_calls(self) -> None:
+        while True:
+            await asyncio.sleep(_MONITOR_SECONDS)
+            self.owners.check_timers(self._network.get_time())
+
+    def _fail_soon(self, error: BaseException) -> None:
+        self._network.call_soon(self._fail, error)
+
+    def _fail(self, error: BaseException) -> None:
+        if not isinstance(error, Exception):
+            error = CoordinationError(f"the network thread failed: {error!r}")
+        self.lifecycle.fail_run(error)
+        self._session.fail(error)
