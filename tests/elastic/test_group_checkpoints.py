@@ -96,6 +96,14 @@ def test_checkpoint_has_the_audit_results_and_the_blocks_at_its_position(store, 
     assert state.listed_error_types == ("module.Error",)
 
 
+def test_final_checkpoint_needs_no_owner(leader):
+    leader.auditor.add_owner(1, 1, "host")
+    leader.auditor.handle_event(1, TransformNotice())
+    leader.auditor.remove_owner(1)
+    assert not leader.auditor.is_idle
+    assert leader.save_checkpoint(108, leader.log.end_item).entry.has_ended
+
+
 def test_each_group_stores_the_samples_of_a_new_function_before_its_steps(store, leader):
     leader.group_log.unsampled_names = ("default",)
     for _ in range(2):

@@ -90,6 +90,10 @@ class GroupAuditor(Auditor):
         """Whether every current owner has passed the samples, so that its reports may be logged."""
         return not self._sample_request_count
 
+    @property
+    def has_owners(self) -> bool:
+        return bool(self._owners)
+
     def add_owner(self, number: int, worker_id: int, host_name: str) -> None:
         """Call this after sending the `Grant`, since it can send a probe."""
         self._owners[number] = _Owner(worker_id, host_name)

@@ -188,7 +188,8 @@ class GroupCheckpoints(CheckpointQuorum):
             for source, cursors, bad_row_count in sources:
                 name, position_count = source.settings.name, sum(cursors.cursors)
                 self._auditor.check_checkpoint(name, source.epoch, position_count, bad_row_count)
-        return self._auditor.is_idle
+        # After the job's end, no new ownership starts that could answer a probe.
+        return self._auditor.is_idle or (state.has_ended and not self._auditor.has_owners)
 
     def _commit_state(self, key: CheckpointKey, state: JobState, report: CursorReport) -> None:
         item_number, log = report.slot, self._get_log()
