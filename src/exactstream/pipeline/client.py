@@ -47,6 +47,8 @@ class ProcessClient(ABC):
         monitor: That of `handle.calls`.
     """
 
+    _main_cause: str | None = None
+
     def __init__(
         self, handle: PipelineHandle, forks: Sequence[ChildHandle], monitor: CallMonitor
     ) -> None:
@@ -55,6 +57,9 @@ class ProcessClient(ABC):
         self._forks = forks
         self._has_link = True
         self._is_closed = False
+
+    def set_main_cause(self, cause: str | None) -> None:
+        self._main_cause = cause
 
     def get_status(self) -> PipelineStatus:
         return self._handle.read_status()
@@ -118,7 +123,6 @@ class PipelineClient(ProcessClient, StepQueue):
         ProcessClient.__init__(self, handle, forks, monitor)
         self.send_event = send_event
         self.fail_run = fail_run
-        self._main_cause: str | None = None
         self._wakeups: SimpleQueue[None] = SimpleQueue()
         self._record_sizes: deque[int] = deque()  # Of the unpickled steps.
         self._demanded_step_count = 0
@@ -146,9 +150,6 @@ class PipelineClient(ProcessClient, StepQueue):
     def wake_refill_thread(self) -> None:
         if self._wakeups.empty():
             self._wakeups.put(None)
-
-    def set_main_cause(self, cause: str | None) -> None:
-        self._main_cause = cause
 
     def _report_failure(self, message: str) -> None:
         # Another replica's process also exits if that replica has been refused. The coordinator
