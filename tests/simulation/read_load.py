@@ -136,6 +136,11 @@ class SimulatedRank:
     """Takes the role of `Pipeline`, and of the store's client with its hedging."""
 
     def __init__(self, job, rank, state):
+        self._job, self._hedges, self._timer_time = job, HedgePolicy(), math.inf
+        self.scheduler = self.create_scheduler(rank, state)
+
+    def create_scheduler(self, rank, state):
+        job = self._job
         settings = PipelineSettings(
             job.settings,
             rank,
@@ -146,14 +151,22 @@ class SimulatedRank:
             job.is_packed,
         )
         send_event = partial(job.clock.call_later, 0, job.planner.handle_event, rank)
-        self.scheduler = Scheduler(settings, state, send_event if job.is_packed else lambda _: None)
-        self._job, self._hedges, self._timer_time = job, HedgePolicy(), math.inf
+        return Scheduler(settings, state, send_event if job.is_packed else lambda _: None)
+
+    def advance_rounds(self, now):
+        item_count = self._job.step_count * self._job.settings.global_batch_size
+        self.scheduler.advance_rounds(self._job.step_count, item_count, now)
+
+    def has_next_step(self):
+        return bool(self.scheduler.sequencer.builder.steps)
+
+    def remove_step(self):
+        self.scheduler.sequencer.builder.steps.popleft()
 
     def advance_scheduler(self):
         job, scheduler, now = self._job, self.scheduler, self._job.clock.time
         while True:
-            item_count = job.step_count * job.settings.global_batch_size
-            scheduler.advance_rounds(job.step_count, item_count, now)
+            self.advance_rounds(now)
             if task := scheduler.take_task():
                 rows = job.transform_rows(len(task.row_ids))
                 scheduler.finish_task(task, TaskResult(rows, {}, 16_000, 0.0))
@@ -165,7 +178,7 @@ class SimulatedRank:
         if (time := scheduler.read_policy.next_time) not in (math.inf, self._timer_time):
             self._timer_time = time
             job.clock.call_at(time, self.advance_scheduler)
-        if scheduler.sequencer.builder.steps:
+        if self.has_next_step():
             job.report_ready(self)
 
     def handle_event(self, event):
@@ -264,7 +277,7 @@ class SimulatedJob:
         self.waits.append(self.clock.time - self._wait_start_time)
         self.step_count += 1
         for rank in self.ranks:
-            rank.scheduler.sequencer.builder.steps.popleft()
+            rank.remove_step()
             rank.advance_scheduler()
         if self.step_count % 20 == 0:
             self._continue_commit(self.clock.time, _COMMIT_REQUEST_COUNT, None)

@@ -299,6 +299,7 @@ class Grant(Message, frozen=True):
     start_item: int
     stop_item: int | None
     phase_index: int
+    starting_split_count: int = 0  # Of all ownerships that have yet to catch up, if that is known.
 
 
 class Limit(Message, frozen=True):

@@ -65,10 +65,15 @@ class PipelineGroup:
         self.settings, self._state = settings, state
 
     def start_pipeline(
-        self, number: int, split_ids: list[int], state: JobState, start_item: int
+        self,
+        number: int,
+        split_ids: list[int],
+        state: JobState,
+        start_item: int,
+        starting_count: int,
     ) -> None:
         try:
-            settings = create_owner_settings(self.settings, split_ids, start_item)
+            settings = create_owner_settings(self.settings, split_ids, start_item, starting_count)
             self._pipelines[number] = _OwnerPipeline(self, number, settings, state)
             self.divide_limits()
         except Exception as error:

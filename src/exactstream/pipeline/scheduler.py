@@ -93,7 +93,7 @@ class Scheduler:
         )
         self.next_resume_step_count = 0.0
         self._window: OwnerWindow | None = None
-        self._window_step_count = 0.0
+        self._window_step_count = self._start_time = 0.0
         self._offered_item_count = 0.0  # The steps up to here are built whatever the limits.
         self._max_item_count = math.inf
         self._consumed_item_count = 0
@@ -146,6 +146,13 @@ class Scheduler:
             self._window_step_count += max(0, min(item_count, max_count)) / batch_size
         else:  # The other ownerships work at least as far ahead as this one starts.
             self._window_step_count = max(self._window_step_count, -consumed_count / batch_size)
+            self._start_time = now
+        split_count, starting_count = (
+            self.sequencer.split_count,
+            self._settings.starting_split_count,
+        )
+        is_starting = starting_count and now < self._start_time + _OWNER_RESULT_SECONDS
+        self.read_policy.fill_factor = split_count / starting_count if is_starting else 1
         # The others' steps end elsewhere, and are built once the round after them is confirmed.
         max_batch_size = max(self._settings.job.batch_sizes)
         stop_item = min(window.offer_stop_item + max_batch_size, window.stop_item)

@@ -28,6 +28,7 @@ class PipelineSettings:
     lists_as_numpy: bool = False
     replica_count: int = 1
     split_ids: tuple[int, ...] | None = None
+    starting_split_count: int = 0  # As in `Grant`.
     first_item_number: int | None = None  # The position of its state, if it sends `SlotReport`s.
 
     @property
@@ -59,7 +60,10 @@ class OwnerWindow(NamedTuple):
 
 
 def create_owner_settings(
-    settings: PipelineSettings, split_ids: Sequence[int], start_item: int
+    settings: PipelineSettings,
+    split_ids: Sequence[int],
+    start_item: int,
+    starting_split_count: int = 0,
 ) -> PipelineSettings:
     """An ownership's steps only carry its items, so they depend on no group and drop nothing."""
     job = structs.replace(apply_targets(settings.job), drop_last=False)
@@ -69,5 +73,6 @@ def create_owner_settings(
         rank=0,
         world_size=1,
         split_ids=tuple(split_ids),
+        starting_split_count=starting_split_count,
         first_item_number=start_item,
     )

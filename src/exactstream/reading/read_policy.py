@@ -67,12 +67,13 @@ class ReadPolicy:
     Attributes:
         next_time: When `take_requests` has more, unless an event comes first.
         request_share: The part of the worker's read-ahead requests that this pipeline may use.
+        fill_factor: Raises its share of the minimum bandwidth, while other pipelines need none.
     """
 
     def __init__(self, reads: ReadQueue, request_count: int, rank: int, world_size: int) -> None:
         """At most `request_count` reads run at once, and half as many for read-ahead."""
         self.next_time = math.inf
-        self.request_share = 1.0
+        self.request_share = self.fill_factor = 1.0
         self._reads = reads
         self._request_count = request_count
         self._rank = rank
@@ -133,7 +134,7 @@ class ReadPolicy:
         if not demand.is_read_ahead_allowed or len(self._running) >= max_count:
             return None
         rate = _FILL_FACTOR * demand.items_per_second * demand.item_bytes
-        rate = max(rate, _MIN_FILL_BYTES_PER_SECOND / self._world_size)
+        rate = max(rate, self.fill_factor * _MIN_FILL_BYTES_PER_SECOND / self._world_size)
         was_empty, self._was_empty = self._was_empty, False
         if was_empty and now > self._read_ahead_time:  # Ranks plan at the same step, so stagger.
             seconds = 2 * _MIN_CHARGED_BYTES / rate  # For a page and its first blocks.

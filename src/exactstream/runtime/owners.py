@@ -113,7 +113,8 @@ class OwnerRuntime(OwnerSet):
         self._pipeline_count = number = self._pipeline_count + 1
         self.proxies[number] = _PipelineProxy(self, number, send_outputs, grant.start_item)
         self._submit_order(self._select_sources, grant.state)
-        self.call_group("start_pipeline", number, grant.split_ids, grant.state, grant.start_item)
+        arguments = (grant.split_ids, grant.state, grant.start_item, grant.starting_split_count)
+        self.call_group("start_pipeline", number, *arguments)
         return self.proxies[number]
 
     def _submit_order(self, function: Callable[..., None], *arguments: object) -> None:

@@ -62,7 +62,12 @@ class OwnerPipeline(SimulatedPipeline):
         return super()._draw_failures(evaluated)
 
     def _adapt_settings(self, settings):
-        return create_owner_settings(settings, self._grant.split_ids, self._grant.start_item)
+        return create_owner_settings(
+            settings,
+            self._grant.split_ids,
+            self._grant.start_item,
+            self._grant.starting_split_count,
+        )
 
     def _schedule_advance(self):
         super()._schedule_advance()

@@ -300,11 +300,16 @@ class Production:
             counts: defaultdict[str, Iterator[int]] = defaultdict(itertools.count)
             workers.sort(key=lambda worker: next(counts[worker.hello.host_name]))
         states: dict[int, JobState] = {}
-        for deal in list(self.table.deal_gaps(self._position.item_number, workers)):
+        deals = list(self.table.deal_gaps(self._position.item_number, workers))
+        lagging = (o for o in self.table.open.values() if o.reported_item < self.log.head_item)
+        starting_count = sum(len(o.split_ids) for o in lagging) + sum(
+            len(d.split_ids) for d in deals
+        )
+        for deal in deals:
             if deal.start_item != self.log.end_item:
                 if deal.start_item not in states:
                     states[deal.start_item] = self._create_state(deal.start_item)
-                self._grant_splits(deal, states[deal.start_item])
+                self._grant_splits(deal, states[deal.start_item], starting_count)
 
     def _create_state(self, item_number: int) -> JobState:
         """The step number is an estimate. An owner's steps only carry its items."""
@@ -322,7 +327,7 @@ class Production:
             pending_skip_rows=(),
         )
 
-    def _grant_splits(self, deal: Deal, state: JobState) -> None:
+    def _grant_splits(self, deal: Deal, state: JobState, starting_count: int) -> None:
         worker, start_item = deal.worker, deal.start_item
         if not self.table.list_ownerships(worker):
             worker.link.send_message(self.window)
@@ -333,7 +338,16 @@ class Production:
             self._next_number, worker, split_ids, start_item, deal.stop_item, phase_index
         )
         state = state.select_splits(deal.split_ids)
-        ownership.send_order(Grant(deal.split_ids, state, start_item, deal.stop_item, phase_index))
+        ownership.send_order(
+            Grant(
+                deal.split_ids,
+                state,
+                start_item,
+                deal.stop_item,
+                phase_index,
+                min(starting_count, self.log.split_count),
+            )
+        )
         self._add_ownership(ownership)
         self._send_logged_phases(ownership)
 
