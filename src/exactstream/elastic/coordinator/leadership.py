@@ -242,8 +242,7 @@ class Leadership:
         self._is_reading_launch = False
         if not (error := future.exception()):
             point = future.result()
-            assert point.lineage
-            if not point.replay:
+            if point.lineage:
                 self._launch = point, LogReplica(point.lineage, self._submit_log_task)
                 return
             error = ConfigurationError(
