@@ -1,0 +1,36 @@
+# Resizing in place
+
+## Problem
+
+One death ended a run. A restart cost 6 to 10 s at 1,024 workers and repeated all steps since the checkpoint, which was 0.216 of a
+whole epoch's time with a kill every minute ([goodput](goodput.md)). The budget for a change is 0.25 to 0.5 s. In that time no survivor
+can read its blocks again, so survivors have to keep their pipelines while ranks, the world size and even the batch size change.
+
+[The measurements](resizing-measurements.md), [the step log](step-log.md), [the owners](moving-splits.md), [the commit log](group-log.md)
+and [the independent check](resizing-check.md) have their own files. The options below were compared by reasoning, and only the chosen
+ones were built, unless a row has figures.
+
+## Decisions
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| What survives a change | Restart every pipeline from the log; keep them | Keep. A restart is one request per split, 2.2 s on the reference store, or 0.036 of the time at a change each minute. |
+| The coordinate | Steps; slots; item numbers | Item numbers. Steps change with `ElasticBatchSize`. Slots have gaps and repeat at empty phases, so a position would need a phase index too. A step is a range of item numbers, and an ownership is another. |
+| Who cuts steps | Each owner, as in a static run; the coordinator | The coordinator, from the log. An owner's steps only carry items, so a new batch size invalidates nothing that is prefetched. |
+| How a worker gains a split | Add it to the running pipeline; start another pipeline | Another pipeline. The running one is 60 s ahead with one assembled round for all its splits, and the new split starts at the consumed position. The sequencer would need a round per split. |
+| How a worker loses one | Remove it from the pipeline; end the pipeline and deal its splits again | End it at the log's head. No item is built twice, and the same operation merges a worker's pipelines. It discards the blocks that were read beyond the head. |
+| May ownerships overlap | Yes, with the first report winning; no | No. Readiness, fencing and the choice of a supplier are then all one interval test. Second copies would need overlaps. |
+| Costs in the log | Yes; only in the offers | Only in the offers. The log is then independent of `balance`, and `row_cost` stays in the trainer. A lost owner's step is planned after its new offer instead of before. |
+| Where the log is checked | On each repeated report; on each offer | On each offer, by a checksum per item, when its step is planned. Every delivered item is then compared with the log, also after a takeover or a lost race for a segment. |
+| The planner | One that knows owners; the static one behind a merger | The static one, with a single virtual worker. The order has one implementation. |
+| Phases at a takeover | Derive them again; write them ahead | Write ahead. An owner that has passed a phase has discarded the rows that its summary needs. It costs one write per phase. |
+| Finding the leader | A timeout on the old one; an election; every coordinator sees the whole group | The last. A complete group says exactly which hosts are alive, since the trainer has decided that already. A paused leader then costs no timeout, and a slow one is never deposed. It costs two more connections and join messages per worker. |
+| Reconnects | Numbered messages that are sent again, as in a static run; state in the greeting | State in the greeting, so that a takeover and a reconnect are one path. A reset connection costs that worker's pipelines. |
+| One protocol for static and elastic jobs | Replace the static coordinator; a second one on shared parts | A second one. A static job that moves nothing sends no plan and opens no port, and its ranks may drift apart. Both share the planner, auditor, checkpoint quorum, commit log, assignment and item transfer. |
+
+## What failed
+
+- **Ownerships could not keep the rounds that need no confirmation.** They are safe only while the bad rows stay below the limit, and
+  owners that start at different positions can report only a lower bound of that count. The log needs confirmations anyway.
+- **A join's list of ownerships can be stale.** A live leader whose host has left the group still sends orders until the new one has
+  started. Each owner therefore confirms its range after a takeover, and its earlier reports are ignored.
