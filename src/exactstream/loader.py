@@ -136,7 +136,7 @@ class Loader:
         topology = configuration.resolve_topology(rank, world_size, replica_index, replica_count)
         self.replica_index, self.replica_count = topology.replica_index, topology.replica_count
         if elastic:  # Each replica has a pipeline of its own, and no launch waits for this worker.
-            topology = configuration.Topology(0, 1, 0, 1)
+            topology = configuration.Topology(0, 1, 0, 1, is_elastic=True)
         else:
             self.rank, self.world_size = topology.rank, topology.world_size
         self._fetch_hooks: list[Callable[[], None]] = []  # Called at the start of each `next()`.

@@ -4,6 +4,7 @@ Like `step_barrier`, it answers while a step is computed. It therefore knows bef
 whether a fault will abort it, and tells the affected workers when to kill or stop themselves.
 """
 
+import math
 import random
 import selectors
 import socket
@@ -43,7 +44,7 @@ from benchmarks.reference_job.churn.schedule import (
 )
 
 _WAVE_COUNT = 3
-_CLOSE_SECONDS = 60
+_CLOSE_SECONDS = 30
 _MAX_GROUP_ERROR_COUNT = 5
 
 
@@ -312,9 +313,11 @@ class QuorumService:
     def _close_workers(self) -> None:
         for member in self._members:
             member.send_message(Release(self._start_time, "close"))
-        members, self._members = self._members, []
-        self._deadline = time.time() + _CLOSE_SECONDS
-        while any(member.socket.fileno() >= 0 for member in members):
+        members, self._members, self._deadline = self._members, [], math.inf
+        deadline = time.time() + _CLOSE_SECONDS
+        while machines := [self._machines[m] for m in members if m.socket.fileno() >= 0]:
+            if time.time() > deadline:
+                raise JobFailure(f"workers do not exit, by machine: {Counter(machines)}")
             self._receive_messages()
 
     def _order_hosts(self, order: HostOrder) -> None:

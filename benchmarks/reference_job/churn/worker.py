@@ -1,5 +1,6 @@
 """One elastic worker: the loop of the examples, with a sleep and the quorum service as its step."""
 
+import faulthandler
 import importlib
 import json
 import os
@@ -26,6 +27,7 @@ from benchmarks.reference_job.worker import encode_batch
 from exactstream.errors import GroupError
 
 _GROUP_TIMEOUT_SECONDS = 60
+_CLOSE_SECONDS = 20  # A worker that takes longer prints its stacks.
 _METRICS_INTERVAL = 10
 
 
@@ -188,6 +190,7 @@ def run_worker(
     with module.create_loader(job, pool_directory, elastic=True) as loader:
         quorum.send_message(WorkerReady(machine, local_rank))
         ChurnWorker(job, loader, timer, log_file, clock_offset).run_steps(quorum)
+        faulthandler.dump_traceback_later(_CLOSE_SECONDS)
     os._exit(0)  # The exit code is then known when the quorum service sees the connection close.
 
 

@@ -58,6 +58,7 @@ class Topology:
     world_size: int
     replica_index: int
     replica_count: int
+    is_elastic: bool = False
 
     @property
     def worker(self) -> int:
@@ -176,7 +177,7 @@ def open_sources(
 ) -> dict[str, Index]:
     locations = [source.index_location for source in sources.values()]
     topology = topology or Topology(0, 1, 0, 1)
-    worker, worker_count = topology.worker, topology.worker_count
+    worker, worker_count = topology.worker, None if topology.is_elastic else topology.worker_count
     roots = read_shared_roots(locations, options.storage, worker, worker_count)
     pairs = list(zip(sources.values(), roots, strict=True))
     indexes = map_requests(lambda pair: _open_source(options, *pair), pairs, is_concurrent=True)

@@ -11,7 +11,6 @@ from msgspec.structs import replace
 
 from exactstream.coordination.messages import ErrorDescription, RunSettings
 from exactstream.elastic.group_log import GroupLog
-from exactstream.elastic.launch import open_launch
 from exactstream.elastic.member import MemberSession
 from exactstream.elastic.member_group import JoinRequest
 from exactstream.elastic.messages import Hello, MemberPlan
@@ -26,6 +25,7 @@ from exactstream.runtime.launch import create_run_log_settings
 from exactstream.runtime.lifecycle import RunState
 from exactstream.runtime.owners import OwnerRuntime
 from exactstream.runtime.resources import LoaderResources
+from exactstream.runtime.shared_roots import open_shared_launch
 from exactstream.threads import DaemonThreadPool
 
 _FETCHED_SHARE = 1 / 8  # Of `max_bytes`, for the batches that the consumer has not taken.
@@ -57,7 +57,7 @@ class ElasticRun(BaseRun):
             index_locations=resources.list_index_locations(),
             balance=resources.balance_settings,
         )
-        self._launch = launch = open_launch(store)
+        self._launch = launch = open_shared_launch(store, options.storage)
         self._network = network = ElasticNetwork(
             settings, options, store, launch, self.create_group_log, self._fail, resources.supersede
         )

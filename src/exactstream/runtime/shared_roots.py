@@ -1,4 +1,4 @@
-"""Reads the indexes' roots once per machine instead of once per worker.
+"""Reads the indexes' roots, and an elastic launch, once per machine instead of once per worker.
 
 The local leader reads them, and passes them to each follower. A worker that gets no answer reads
 them itself.
@@ -9,16 +9,17 @@ import socket
 import sys
 import threading
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 
 import msgspec
 
+from exactstream.elastic.launch import Launch, open_launch
 from exactstream.index.layout import ROOT_NAME
 from exactstream.ipc.broken_pipes import NO_SIGNAL_FLAG
 from exactstream.ipc.local_leader import accept_follower, elect_leader
 from exactstream.runtime.environment import detect_run_id
-from exactstream.storage import Location, StorageOptions, open_store
+from exactstream.storage import Location, StorageOptions, Store, open_store
 from exactstream.storage.locations import compute_storage_key
 from exactstream.threads import map_requests
 
@@ -34,26 +35,57 @@ def read_shared_roots(
     locations: Sequence[Location],
     options: StorageOptions | None,
     worker: int,
-    worker_count: int,
+    worker_count: int | None,
     names: Sequence[str] = (),
 ) -> Sequence[bytes | None]:
     """Return the stored root of each index, or None where the caller must read it. Never raises.
 
-    `names` selects another object of each index, such as its file table.
+    `names` selects another object of each index, such as its file table. `worker_count` is None
+    for an elastic worker, whose job can have any size.
     """
     objects = list(zip(locations, names or [ROOT_NAME] * len(locations), strict=True))
-    is_remote = any("://" in str(location) for location in locations)
-    if sys.platform == "linux" and is_remote and worker_count >= _MIN_WORKER_COUNT:
+
+    def read_object(location: Location, name: str) -> bytes:
+        with closing(open_store(location, options)) as store:
+            return store.read_object(name)
+
+    def read_objects() -> list[bytes]:
+        return map_requests(lambda pair: read_object(*pair), objects, is_concurrent=True)
+
+    roots = None
+    if any("://" in str(location) for location in locations):
+        roots = _share_read(repr(objects), read_objects, options, worker, worker_count)
+    return roots or [None] * len(locations)
+
+
+def open_shared_launch(store: Store, options: StorageOptions | None) -> Launch:
+    def read_launch() -> list[bytes]:
+        return [msgspec.msgpack.encode(open_launch(store))]
+
+    if store.is_remote and (values := _share_read(store.location, read_launch, options, 0, None)):
+        return msgspec.msgpack.decode(values[0], type=Launch)
+    return open_launch(store)
+
+
+def _share_read(
+    name: str,
+    read: Callable[[], list[bytes]],
+    options: StorageOptions | None,
+    worker: int,
+    worker_count: int | None,
+) -> list[bytes] | None:
+    if sys.platform == "linux" and (worker_count or _MIN_WORKER_COUNT) >= _MIN_WORKER_COUNT:
+        worker = worker if worker_count else os.getpid()
         # Workers of one launch have one parent.
-        identity = repr((os.getppid(), detect_run_id(), worker_count, objects))
+        identity = repr((os.getppid(), detect_run_id(), worker_count, name))
         _call_counts[identity, worker] += 1
         key = os.fsencode(f"roots {identity} {_call_counts[identity, worker]}")
         with suppress(Exception):  # The caller's own read raises the error, if it persists.
             key += compute_storage_key(options).encode()
             if (election := elect_leader(key)).is_leader:
-                return _read_and_serve(election.socket, objects, options, worker)
+                return _read_and_serve(election.socket, read, worker)
             return _request_roots(election.socket, worker)
-    return [None] * len(locations)
+    return None
 
 
 def _request_roots(leader: socket.socket, worker: int) -> list[bytes]:
@@ -63,17 +95,10 @@ def _request_roots(leader: socket.socket, worker: int) -> list[bytes]:
 
 
 def _read_and_serve(
-    listener: socket.socket,
-    objects: Sequence[tuple[Location, str]],
-    options: StorageOptions | None,
-    worker: int,
+    listener: socket.socket, read: Callable[[], list[bytes]], worker: int
 ) -> list[bytes]:
-    def read_object(location: Location, name: str) -> bytes:
-        with closing(open_store(location, options)) as store:
-            return store.read_object(name)
-
     try:
-        roots = map_requests(lambda pair: read_object(*pair), objects, is_concurrent=True)
+        roots = read()
         arguments, name = (listener, msgspec.msgpack.encode(roots), worker), "exactstream-roots"
         threading.Thread(target=_serve_roots, args=arguments, name=name, daemon=True).start()
     except BaseException:
