@@ -18,7 +18,7 @@ from tests.promises import records as static_records
 from tests.promises.resizing import records
 from tests.support.worker_processes import REPOSITORY_DIRECTORY, HangError
 
-HANG_SECONDS = 180
+HANG_SECONDS = 90
 CHECKPOINT_INTERVAL = 5
 RECOVERABLE_ERROR_TYPES = (None, "GroupError", "Interruption")
 
@@ -137,6 +137,9 @@ class Trainer:
         with self._changed:
             while not predicate():
                 if time.monotonic() > deadline:
+                    for worker in self.workers:
+                        worker.process.send_signal(signal.SIGRTMIN)
+                    time.sleep(1)
                     raise HangError(f"{self.directory}: waited {HANG_SECONDS} s for {description}")
                 self._changed.wait(0.05)
 

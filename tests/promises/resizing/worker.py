@@ -1,8 +1,10 @@
 """One trainer process. It reads its arguments and then requests, and writes a reply to each.
 
 SIGUSR1 cuts its connections, SIGUSR2 interrupts a wait, and SIGHUP is a notice of preemption.
+SIGRTMIN prints its stacks.
 """
 
+import faulthandler
 import os
 import resource
 import signal
@@ -95,6 +97,7 @@ def main():
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
     signal.signal(signal.SIGUSR1, client.cut_connections)
     signal.signal(signal.SIGUSR2, worker.interrupt_wait)
+    faulthandler.register(signal.SIGRTMIN)
     for line in sys.stdin.buffer:
         worker.handle_request(request := msgspec.json.decode(line, type=Request))
         if request.name == "close":

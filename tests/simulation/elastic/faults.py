@@ -1,5 +1,6 @@
 """Injects faults and the trainer's changes at the transitions between protocol states."""
 
+from exactstream.errors import StorageError
 from tests.simulation.elastic.network import KEEPALIVE_SECONDS
 from tests.simulation.elastic.processes import CoordinatorProcess, RollbackProcess
 from tests.simulation.faults import FaultInjector
@@ -7,6 +8,7 @@ from tests.simulation.faults import FaultInjector
 _GENERAL_FAULTS = (
     *("crash", "power_loss", "lose_coordinators", "lose_most_workers", "lose_all_workers"),
     *("pause", "pause_machine", "slow_prefetch", "store_outage"),
+    *("pipeline_failure", "other_transform"),
     *("reset", "silent_loss", "delay", "partition", "one_way_partition", "split_network"),
     *("join", "departure", "close", "stop_request", "interrupted_join"),
     *("abort_step", "rewind", "jump_ahead", "disagreement", "rival_group", "stale_member"),
@@ -51,6 +53,8 @@ class ElasticFaultInjector(FaultInjector):
         return super().enter_state(state, process, operation)
 
     def _is_allowed(self, fault, process):
+        if fault == "skipped_save" and process.launch.timeouts.checkpoint_seconds > 10:
+            return False
         return fault in self._enabled or fault in ("crash", "join", "abort_step", "rewind")
 
     def _record_fault(self, state, fault, process):
@@ -59,8 +63,8 @@ class ElasticFaultInjector(FaultInjector):
         self.counts[state, fault] += 1
         process.launch.fault_count += 1
         self._resume_time = simulation.scheduler.time + self._random.choice([0, 0, 0.3, 1, 3])
-        durations = {"slow_request": 8, "late_write": _MAX_FAULT_SECONDS, "storage_error": 1}
-        simulation.disturb(durations.get(fault, fault == "lost_response"))
+        durations = {"slow_request": 8, "late_write": _MAX_FAULT_SECONDS, "skipped_save": 11}
+        simulation.disturb(durations.get(fault, fault in ("storage_error", "lost_response")))
 
     def _inject_fault(self, state, fault, origin):
         launch, random = origin.launch, self._random
@@ -105,9 +109,10 @@ class ElasticFaultInjector(FaultInjector):
                 lasting_seconds = seconds
                 simulation.store_blocked_until = max(simulation.store_blocked_until, end_time)
             case "reset" | "silent_loss" | "delay" if target.endpoints:
-                lasting_seconds = self._disturb_link(
-                    fault, random.choice(target.endpoints), seconds
-                )
+                leader = simulation.coordinators.get(worker.session._coordinators.leader)
+                links = [link for link in worker.endpoints if link.peer.process is leader]
+                link = random.choice(target.endpoints + 3 * links)
+                lasting_seconds = self._disturb_link(fault, link, seconds)
             case "partition" | "one_way_partition":
                 lasting_seconds, names = seconds, ["send_blocked_until", "receive_blocked_until"]
                 for name in random.sample(names, 2 if fault == "partition" else 1):
@@ -134,6 +139,12 @@ class ElasticFaultInjector(FaultInjector):
             case "departure":
                 worker.call_later(0, worker.session.announce_departure)
                 worker.call_later(seconds / 4, self._finish_departure, worker)
+            case "pipeline_failure":
+                for pipeline in worker.pipelines[: random.choice([1, 9])]:
+                    worker.call_later(0, pipeline.fail, StorageError(f"injected {fault}"))
+            case "other_transform":
+                worker.has_other_transform = True
+                launch.rewind_model()
             case "close":
                 worker.call_later(0, worker.leave)
             case "stop_request" if member:

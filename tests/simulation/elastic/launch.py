@@ -9,6 +9,7 @@ from exactstream.errors import (
     GroupError,
     RolledBackError,
     RunSupersededError,
+    TransformError,
 )
 from exactstream.options import TimeoutOptions
 from tests.simulation.elastic.network import Machine
@@ -51,6 +52,8 @@ class Launch:
         self.group = self.order = self._stored_model = None
         self.skipped_steps = ()
         self.is_finished = self.is_superseded = self.is_fenced = self.has_exited = False
+        self.has_divergent_owner, self.lineage_id = False, ""
+        self.has_transform = any(s.has_filter for s in job.sources) or random.random() < 0.5
         self._rivals = []
         self.first_latest_index = len(simulation.monitor.latest_ids)
         self._launch_time = simulation.scheduler.time
@@ -129,20 +132,19 @@ class Launch:
             member.worker.call_later(self._random.uniform(0, 0.2), member.worker.exit)
             member.worker.is_leaving = True
 
-    def check_verifier(self, process, origin):
-        self.simulation.statistics["confirmation requests"] += 1
-
     def is_undisturbed(self, group):
         has_left = any(m.worker.is_leaving or m.worker.member is not m for m in group.members)
         is_quiet = group.create_time > self.simulation.disturbed_until and not self.is_superseded
-        return is_quiet and not (has_left or group.is_abandoned or group.deviating_field)
+        return is_quiet and not (
+            has_left or group.is_abandoned or group.deviating_field or self.has_divergent_owner
+        )
 
     def _is_explained(self, member, error):
         group, monitor, text = member.group, self.simulation.monitor, str(error)
         if isinstance(error, RolledBackError | RunSupersededError):
             self.is_superseded |= not self.order and monitor.has_takeover_since(self)
             return self.is_superseded
-        if "injected" in text:
+        if "injected" in text or (isinstance(error, TransformError) and self.has_divergent_owner):
             return True
         if isinstance(error, GroupError):
             return not self.is_undisturbed(group)

@@ -36,7 +36,7 @@ def _list_tokens(items):
 
 
 class Monitor:
-    location = "simulated://checkpoints"
+    name = location = "simulated://checkpoints"
     has_high_latency = False
 
     def __init__(self, simulation):
@@ -91,6 +91,7 @@ class Monitor:
         is_needed = directory == "manifests" and checkpoint_id in self.list_retained_ids()
         is_needed |= directory in ("log", "bad-rows")
         check_condition(not is_needed, f"promise 1: {name} was deleted without an expiry record")
+        self._simulation.record_event(self, f"DELETED {name}")
         self.objects.pop(name, None)
 
     def list_retained_ids(self):
@@ -102,6 +103,10 @@ class Monitor:
     def has_takeover_since(self, launch):
         has_newer_launch = any(other.number > launch.number for other in self._started_launches)
         return has_newer_launch or self._rollback_number >= launch.first_latest_index
+
+    def has_complete_log(self, launch):
+        item_count = self._logged_items[launch.lineage_id]
+        return bool(launch.order) and item_count == len(launch.order.items)
 
     def may_refuse_start(self, group):
         """A new trainer's model is older than the latest checkpoint, or from another lineage."""
@@ -126,6 +131,7 @@ class Monitor:
         if group.run_number:
             return
         group.run_number, model = start.run_number, group.models[0]
+        launch.lineage_id = start.position.lineage_id
         recorded_launch, saved = self._starts[start.run_number]
         check_condition(recorded_launch is launch, "promise 9: a start record of another launch")
         self._simulation.statistics["groups: started"] += 1
@@ -171,10 +177,10 @@ class Monitor:
         self._simulation.statistics["steps checked"] += 1
 
     def check_outcome(self, member, key, result):
-        group = member.group
-        self._simulation.record_event(member.worker, f"OUTCOME {key}: {result!r:.200}")
+        group, error = member.group, isinstance(result, Exception) and result
+        self._simulation.record_event(member.worker, f"OUTCOME {key}: {error or 'saved'!r}")
         self._simulation.statistics[f"checkpoint outcomes: {type(result).__name__}"] += 1
-        if not isinstance(result, Exception):
+        if not error:
             check_equal(result, group.entries.get(key), "promise 1: a saved checkpoint")
             return
         is_explained = not group.launch.is_undisturbed(group) or "injected" in str(result)

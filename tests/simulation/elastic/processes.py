@@ -126,7 +126,8 @@ class WorkerProcess(MachineProcess):
         simulation.record_event(self, f"START in launch {launch.number} on {machine.name}")
         self.host_name, self.reads_blocked_until = machine.name, 0.0
         self.member = self.model = self.hosted = None
-        self.is_survivor = self.is_leaving = self.is_departing = False
+        self.is_survivor = self.is_leaving = self.has_other_transform = False
+        self.pipelines, self.members = [], []
         settings = launch.settings
         address = (machine.name, self.worker)
         hello = Hello(self.worker, machine.name, settings.compute_digest(), address)
@@ -147,6 +148,13 @@ class WorkerProcess(MachineProcess):
     def leave(self, error=None):
         if self.is_alive and not self.is_leaving:
             self.is_leaving = True
+            self._leave_session(error)
+
+    def _leave_session(self, error):
+        """As `Loader.close` does, wait for the checkpoints of all groups."""
+        if any(member.unresolved_keys for member in self.members):
+            self.call_later(_RETRY_SECONDS, self._leave_session, error)
+        else:
             self.simulation.faults.enter_state("worker: leave", self)
             self.session.leave(error, partial(self.call_later, 0, self.exit))
 

@@ -9,6 +9,7 @@ from greenlet import getcurrent
 from msgspec.structs import replace
 
 from exactstream.assignment.settings import BalanceSettings
+from exactstream.checkpoint import lineage_store
 from exactstream.order.mixer import choose_column_stride
 from exactstream.order.state import BatchSizeTarget
 from tests.simulation.elastic.faults import ElasticFaultInjector
@@ -31,6 +32,12 @@ _CONSTANTS = {
     "exactstream.elastic.coordinator.leadership._FOLLOW_SECONDS": [0.2],
     "exactstream.pipeline.scheduler._OWNER_RESULT_SECONDS": [0, 0.5],
 }
+_SNAPSHOT_MODULES = (
+    "step_log.log",
+    "step_log.builder",
+    "checkpoint.lineage_store",
+    "checkpoint.lineages",
+)
 
 
 class ElasticSimulation(Simulation):
@@ -102,6 +109,10 @@ class ElasticSimulation(Simulation):
             for name, values in _CONSTANTS.items():
                 if self.random.random() < 0.4:
                     stack.enter_context(patch(name, self.random.choice(values)))
+            interval = self.random.choice([1, 2, 16])
+            for name in _SNAPSHOT_MODULES:
+                stack.enter_context(patch(f"exactstream.{name}.SNAPSHOT_INTERVAL", interval))
+            stack.enter_context(patch.object(lineage_store, "_READ_COUNT", 2 * interval))
             stack.callback(self._terminate_processes)
             while not any(launch.is_finished and not launch.is_fenced for launch in self.launches):
                 check_condition(

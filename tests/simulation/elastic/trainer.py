@@ -11,6 +11,8 @@ from exactstream.elastic.member_group import JoinRequest
 from exactstream.elastic.messages import Position
 from tests.simulation.monitor import check_condition, check_equal
 
+_OUTCOME_SECONDS = 4
+
 
 class Group:
     """One call of `join_group` on each of `workers`.
@@ -42,6 +44,7 @@ class Group:
         spread_seconds = random.choice([0, 0.01, 0.1])
         for member in self.members:
             member.worker.member = member
+            member.worker.members.append(member)
             member.worker.call_later(random.uniform(0, spread_seconds), member.join_group)
 
     def get_step(self, index):
@@ -193,6 +196,7 @@ class Member:
         metadata = json.dumps([self.group.number, key[1], model_index])
         report = CursorReport(key, item_number, None, [], [], metadata, bool(fault))
         self.unresolved_keys.append(key)
+        self.worker.call_later(_OUTCOME_SECONDS, self._check_outcome_delay, key)
         if fault:
             seconds = self._simulation.draw_duration() * (fault == "slow_commit_after")
             self._simulation.disturb(seconds)
@@ -201,6 +205,18 @@ class Member:
         else:
             self.group.reporters[key].add(self.index)
         self.membership.report_checkpoint(report, self.worker.get_time())
+
+    def _check_outcome_delay(self, key):
+        """Once a group has been replaced, no fault-free wait can delay an outcome."""
+        if key not in self.unresolved_keys:
+            return
+        simulation, group = self._simulation, self.worker.member.group
+        quiet_seconds = simulation.scheduler.time - max(
+            simulation.disturbed_until, group.create_time
+        )
+        is_overdue = group is not self.group and quiet_seconds > _OUTCOME_SECONDS
+        check_condition(not is_overdue, f"liveness: {self.worker.name} got no outcome for {key}")
+        self.worker.call_later(_OUTCOME_SECONDS / 4, self._check_outcome_delay, key)
 
     def _finish_dependency(self, result):
         if result.refusal is None:
