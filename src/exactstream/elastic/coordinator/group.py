@@ -128,7 +128,7 @@ class Group:
         del self._leave_times[index]
         self.members[index] = worker
         self._all_members.append(worker)
-        self.production.readmit_worker(worker)
+        self.production.dealer.readmit_worker(worker)
         self.stream.repeat_plans(index, worker.hello.next_plan_step)
         self._stop_collector.query_worker(index)
         self._stop_collector.repeat_decision(index)
@@ -163,9 +163,10 @@ class Group:
         has_planned = self.checkpoints.are_samples_stored and self.stream.advance()
         self._pass_reports(now)
         self.checkpoints.advance(now)
-        failure = self.production.failure
-        if failure and self.stream.is_blocked and self._is_blocked_by(failure.stop_item):
-            raise failure.error.to_error()
+        if self.stream.is_blocked:
+            awaited_item = self._cutter.position.item_number + self._cutter.count_awaited_items()
+            if failure := self.production.dealer.find_failure(awaited_item):
+                raise failure.error.to_error()
         return has_planned
 
     def dismiss_members(self, coordinator_id: str) -> None:
@@ -254,7 +255,3 @@ class Group:
                     message = replace(message, slot=first.item_number)
                 self.checkpoints.handle_message(index, message, now)
             self._held_reports.clear()
-
-    def _is_blocked_by(self, failed_item: int) -> bool:
-        cutter = self._cutter
-        return failed_item < cutter.position.item_number + cutter.count_awaited_items()

@@ -120,7 +120,7 @@ class Leadership:
     def remove_worker(self, worker: Worker, now: float) -> None:
         self.remove_member(worker, now)
         if self.production:
-            self.production.remove_worker(worker, now)
+            self.production.dealer.remove_worker(worker, now)
 
     def cancel_membership(self, worker: Worker) -> None:
         """The worker stopped waiting for its join while the `GroupStart` was on its way."""

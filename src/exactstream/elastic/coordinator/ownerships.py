@@ -2,8 +2,8 @@
 
 import heapq
 import math
-from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -117,8 +117,8 @@ class OwnershipTable:
             if ownership.stop_bound <= item_number:
                 self._apply_limit(ownership)
 
-    def deal_gaps(self, needed_item: int, workers: Sequence[Worker]) -> Iterator[Deal]:
-        """Deal each uncovered split to the worker with the fewest, or to the first of those."""
+    def deal_gaps(self, needed_item: int, capacities: Mapping[Worker, float]) -> Iterator[Deal]:
+        """Deal each uncovered split to the first worker with the least load for its capacity."""
         gaps: defaultdict[tuple[int, int | None], list[int]] = defaultdict(list)
         for split_id in sorted(self.unchecked_splits):
             item: float = needed_item
@@ -130,28 +130,41 @@ class OwnershipTable:
                 gaps[int(item), None].append(split_id)
         self.unchecked_splits.clear()
         # The open gaps come first, so that temporary ones do not unbalance them.
-        loads = [(self._count_splits(w), index) for index, w in enumerate(workers)] if gaps else []
+        workers = list(capacities) if gaps else []
+        loads = [((self._count_splits(w) + 1) / capacities[w], i) for i, w in enumerate(workers)]
         heapq.heapify(loads)
         for start_item, stop_item in sorted(gaps, key=lambda gap: gap[1] is not None):
             dealt: defaultdict[int, list[int]] = defaultdict(list)
             for split_id in gaps[start_item, stop_item]:
                 load, index = loads[0]
-                heapq.heapreplace(loads, (load + 1, index))
+                heapq.heapreplace(loads, (load + 1 / capacities[workers[index]], index))
                 dealt[index].append(split_id)
             for index, split_ids in dealt.items():
                 yield Deal(workers[index], split_ids, start_item, stop_item)
 
-    def limit_surplus(self, workers: Sequence[Worker], stop_item: int, split_count: int) -> None:
-        """Limit open ownerships with about `split_count` splits, where a worker has too many."""
-        max_load = -(-len(self._by_split) // len(workers))
+    def limit_surplus(
+        self,
+        workers: Sequence[Worker],
+        capacities: Mapping[Worker, float],
+        stop_item: int,
+        max_count: float,
+    ) -> None:
+        """Limit open ownerships of `workers`, until about `max_count` splits are free.
+
+        A worker keeps its largest ones, as far as a new deal would give it as many splits.
+        """
+        counts = Counter(capacities.values())
+        max_load = len(self._by_split) / sum(capacities.values())
+        while sum(_count_share(max_load, c) * n for c, n in counts.items()) < len(self._by_split):
+            max_load = min((_count_share(max_load, c) + 1) / c for c in counts)
         for worker in workers:
             owned = [o for o in self._by_worker.get(worker, ()) if o.stop_item is None]
             owned.sort(key=lambda ownership: -len(ownership.split_ids))
-            is_fragmented = len(owned) > _MAX_OPEN_COUNT
-            while owned and (is_fragmented or self._count_splits(worker) > max_load):
-                split_count -= len(owned[-1].split_ids)
+            capacity = 0 if len(owned) > _MAX_OPEN_COUNT else capacities.get(worker, 0)
+            while owned and self._count_splits(worker) > _count_share(max_load, capacity):
+                max_count -= len(owned[-1].split_ids)
                 self.limit_ownership(owned.pop(), stop_item)
-            if split_count <= 0:
+            if max_count <= 0:
                 return
 
     def _count_splits(self, worker: Worker) -> int:
@@ -169,6 +182,10 @@ class OwnershipTable:
             for split_id in ownership.split_ids.tolist():
                 self._by_split[split_id].remove(ownership)
         self._handle_limit(ownership, has_ended)
+
+
+def _count_share(load: float, capacity: float) -> int:
+    return math.floor(load * capacity + 1e-6)
 
 
 class OpenMinimum:

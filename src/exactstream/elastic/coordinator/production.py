@@ -1,10 +1,6 @@
 """The leader's work with the owners: it covers every split, and logs their reports."""
 
-import itertools
-import logging
 import math
-from collections import Counter, defaultdict
-from collections.abc import Iterator
 from operator import attrgetter
 
 import numpy as np
@@ -13,6 +9,7 @@ from msgspec.structs import replace
 from exactstream.checkpoint.resumption import ResumePoint
 from exactstream.elastic.audit import GroupAuditor
 from exactstream.elastic.checkpoints import NextBlockTable
+from exactstream.elastic.coordinator.dealer import Dealer
 from exactstream.elastic.coordinator.log_replica import LogReplica
 from exactstream.elastic.coordinator.offers import OfferPool
 from exactstream.elastic.coordinator.ownerships import Deal, OpenMinimum, Ownership, OwnershipTable
@@ -37,25 +34,13 @@ from exactstream.order.state import JobSettings, JobState
 from exactstream.step_log.builder import SegmentBuilder
 from exactstream.step_log.reports import select_phase_change
 
-# The workers of a machine disconnect at nearly the same time, and should get none of its splits.
-_LOSS_DELAY_SECONDS = 0.03
-# With fewer workers left, it is more likely that the coordinator is cut off. A new group decides.
-_MIN_REMAINING_SHARE = 1 / 8
 _SEGMENT_SECONDS = 2.0  # Between two segments, while the log is ahead of the offers.
 _RETRY_SECONDS = 0.5
-_REBALANCE_SECONDS = 1.0
-_REBALANCED_SHARE = 1 / 32  # Of the splits, each time. Each costs a request per source.
 _MAX_ADOPTED_LAG_STEPS = 64  # Beyond the log's lead. A new pipeline gets there sooner.
-
-logger = logging.getLogger(__name__)
 
 
 class Production:
-    """Lasts through all groups that one coordinator leads in a row.
-
-    Attributes:
-        failure: Of the pipelines for some split, on two workers or on the only one.
-    """
+    """Lasts through all groups that one coordinator leads in a row."""
 
     def __init__(
         self, job: JobSettings, point: ResumePoint, replica: LogReplica, position: Position
@@ -67,7 +52,7 @@ class Production:
         self.auditor = GroupAuditor(job, point.state, self._send_audit_event)
         self.window = Window(0, 0, 0)
         self.addresses: dict[int, PeerAddress] = {}  # By worker ID.
-        self.failure: OwnerFailure | None = None
+        self.dealer = Dealer(self.table, log)
         self.source_names = tuple(point.state.phase.settings_by_name)
         self.empty_state = point.state.select_splits([])
         self.omitted_steps = point.state.omitted_steps
@@ -82,28 +67,18 @@ class Production:
         self._sent_progress = self._planner.progress
         self._segment_number = log.next_segment_number
         self._empty_segment_key: object = None  # The arguments that last gave no segment.
-        self._workers: list[Worker] = []  # Those of the last group.
-        self._failed_workers: set[Worker] = set()
-        self._failure_counts: Counter[int] = Counter()  # By split ID.
         self._next_number = 0
-        self._deal_time = self._segment_time = self._rebalance_time = 0.0
+        self._segment_time = 0.0
         self.next_blocks = NextBlockTable()
         self.next_blocks.add_blocks(NextBlocks(point.item_number, point.state.resume_blocks))
 
     def start_group(
         self, run_number: int, workers: list[Worker], position: Position, now: float
     ) -> None:
-        """Revoke the ownerships of other workers, and of those that have missed a `GroupStart`."""
-        following = {w for w in workers if w.join and w.join.last_run_number == w.run_number}
-        for worker in self.table.list_owners():
-            if worker not in following:
-                self.table.revoke_worker(worker)
+        self.dealer.start_group(workers, now)
         if position.item_number < self._position.item_number:
             self.table.unchecked_splits.update(range(self.log.split_count))
-        self._workers, self._position, self._next_number = workers, position, run_number << 32
-        self._deal_time, self._rebalance_time = now, now + _REBALANCE_SECONDS
-        self._failed_workers.clear()
-        self._failure_counts.clear()
+        self._position, self._next_number = position, run_number << 32
         self.addresses = {w.worker_id: w.hello.exchange_address for w in workers}
 
     def adopt_holdings(self, workers: list[Worker]) -> None:
@@ -146,14 +121,6 @@ class Production:
         self._sent_progress = self._planner.progress
         broadcast_message(self.table.list_owners(), self._sent_progress)
 
-    def readmit_worker(self, worker: Worker) -> None:
-        self._workers = [worker if w.worker_id == worker.worker_id else w for w in self._workers]
-
-    def remove_worker(self, worker: Worker, now: float) -> None:
-        if self.table.list_ownerships(worker):
-            self.table.revoke_worker(worker)
-            self._deal_time = now + _LOSS_DELAY_SECONDS
-
     def handle_report(self, worker: Worker, report: OwnerReport) -> None:
         """A revoked ownership's reports have no effect."""
         for message in report.messages:
@@ -180,16 +147,13 @@ class Production:
             elif isinstance(message, NextBlocks):
                 self.next_blocks.add_blocks(message)
             elif isinstance(message, OwnerFailure):
-                self._handle_failure(ownership, message)
+                self.dealer.add_failure(ownership, message)
             else:
                 self.auditor.handle_event(ownership.number, message)
 
     def move_splits_from(self, worker: Worker) -> None:
         """Have others supply the items that `worker` has not yet been asked to offer."""
-        if any(not (w.hello.is_departing or w.is_closing) for w in self._list_usable_workers()):
-            for ownership in self.table.list_ownerships(worker):
-                stop_item = min(self.window.offer_stop_item, self.log.head_item)
-                self.table.limit_ownership(ownership, stop_item)
+        self.dealer.move_splits(worker, self.window.offer_stop_item)
 
     def find_awaited_worker(self) -> Worker | None:
         """Return an owner that holds back the log."""
@@ -200,11 +164,10 @@ class Production:
         """`is_awaited` says that a consumer has asked for a step that cannot be planned yet."""
         if self._segment_number != self.log.next_segment_number:
             self._handle_segments()
-        if now >= self._rebalance_time:
-            self._rebalance_time = now + _REBALANCE_SECONDS
-            self._rebalance_splits()
-        if self.table.unchecked_splits and now >= self._deal_time:
-            self._deal_gaps(now, is_awaited)
+        has_lead = self.log.head_item >= self.window.offer_stop_item
+        self.dealer.rebalance_splits(now, has_lead=has_lead, is_awaited=is_awaited)
+        if deals := self.dealer.deal_gaps(self._position.item_number, now, is_awaited=is_awaited):
+            self._grant_deals(deals)
         self.auditor.check_timers(now)
         self._planner.advance()
         if self._planner.progress != self._sent_progress:
@@ -273,43 +236,19 @@ class Production:
             for source, count in zip(state.phase.sources, state.bad_row_counts, strict=True):
                 check_bad_row_count(self._job, source.settings, source.epoch, count)
 
-    def _list_usable_workers(self) -> list[Worker]:
-        return [w for w in self._workers if w.is_connected and w not in self._failed_workers]
-
-    def _list_recipients(self) -> list[Worker]:
-        workers = self._list_usable_workers()
-        return [w for w in workers if not (w.hello.is_departing or w.is_closing)] or workers
-
-    def _rebalance_splits(self) -> None:
-        """Move splits at the log's head, where no item has been built twice or is needed soon."""
-        log, workers = self.log, self._list_recipients()
-        is_stable = all(w.is_connected and not (w.join or w.is_closing) for w in self._workers)
-        if workers and is_stable and not self._planner.is_finished:
-            split_count = math.ceil(_REBALANCED_SHARE * log.split_count)
-            if log.head_item >= self.window.offer_stop_item and not self.table.unchecked_splits:
-                self.table.limit_surplus(workers, log.head_item, split_count)
-
-    def _deal_gaps(self, now: float, is_awaited: bool) -> None:
-        workers = self._list_recipients()
-        is_cut_off = len(self._list_usable_workers()) < _MIN_REMAINING_SHARE * len(self._workers)
-        is_ending = any(w.is_closing and not w.hello.is_departing for w in self._workers)
-        if is_cut_off or not workers or (is_ending and not is_awaited):
-            self._deal_time = now + _LOSS_DELAY_SECONDS
-            return
-        if len(workers) > self.log.split_count:  # Then the first of each machine get the splits.
-            counts: defaultdict[str, Iterator[int]] = defaultdict(itertools.count)
-            workers.sort(key=lambda worker: next(counts[worker.hello.host_name]))
-        states: dict[int, JobState] = {}
-        deals = list(self.table.deal_gaps(self._position.item_number, workers))
-        lagging = (o for o in self.table.open.values() if o.reported_item < self.log.head_item)
+    def _grant_deals(self, deals: list[Deal]) -> None:
+        log = self.log
+        lagging = [o for o in self.table.open.values() if o.reported_item < log.head_item]
         starting_count = sum(len(o.split_ids) for o in lagging) + sum(
             len(d.split_ids) for d in deals
         )
+        states: dict[int, JobState] = {}
         for deal in deals:
-            if deal.start_item != self.log.end_item:
+            if deal.start_item != log.end_item:
                 if deal.start_item not in states:
                     states[deal.start_item] = self._create_state(deal.start_item)
-                self._grant_splits(deal, states[deal.start_item], starting_count)
+                state = states[deal.start_item].select_splits(deal.split_ids)
+                self._grant_splits(deal, state, min(starting_count, log.split_count))
 
     def _create_state(self, item_number: int) -> JobState:
         """The step number is an estimate. An owner's steps only carry its items."""
@@ -337,16 +276,8 @@ class Production:
         ownership = Ownership(
             self._next_number, worker, split_ids, start_item, deal.stop_item, phase_index
         )
-        state = state.select_splits(deal.split_ids)
         ownership.send_order(
-            Grant(
-                deal.split_ids,
-                state,
-                start_item,
-                deal.stop_item,
-                phase_index,
-                min(starting_count, self.log.split_count),
-            )
+            Grant(deal.split_ids, state, start_item, deal.stop_item, phase_index, starting_count)
         )
         self._add_ownership(ownership)
         self._send_logged_phases(ownership)
@@ -368,22 +299,6 @@ class Production:
         if stop_bound < ownership.stop_bound or update.start_item > first_item:
             self.table.limit_ownership(ownership, 0)
         ownership.start_item = max(ownership.start_item, update.start_item)
-
-    def _handle_failure(self, ownership: Ownership, failure: OwnerFailure) -> None:
-        """The cause may be that worker's machine, so one other worker tries the splits."""
-        split_ids, worker = ownership.split_ids.tolist(), ownership.worker
-        if failure.stop_item >= ownership.stop_bound:
-            return
-        self._failure_counts.update(split_ids)
-        has_other = any(other is not worker for other in self._list_usable_workers())
-        if has_other and all(self._failure_counts[split_id] < 2 for split_id in split_ids):
-            logger.warning(
-                "Splits move away from a worker on %s: %s", worker.hello.host_name, failure.error
-            )
-            self._failed_workers.add(worker)
-            self.table.limit_ownership(ownership, min(failure.stop_item, self.log.head_item))
-        elif not self.failure or failure.stop_item < self.failure.stop_item:
-            self.failure = failure
 
     def _send_audit_event(self, number: int, event: AuditorEvent) -> None:
         if ownership := self.table.by_number.get(number):
