@@ -94,7 +94,7 @@ def main() -> None:
             rows.append(["elastic" if is_elastic else "static", *describe_windows(end_times, 4)])
     if len(delivered) > 1:
         raise SystemExit("the jobs have delivered different rows")
-    print_table(["Seconds per step", "0-10 s", "10-20 s", "20-30 s", "Later"], rows)
+    print_table("Seconds per step", ["Job", "0-10 s", "10-20 s", "20-30 s", "Later"], rows)
 
 
 if __name__ == "__main__":

@@ -114,7 +114,7 @@ class CheckpointQuorum:
         elif isinstance(result, CheckpointOutcomeUnknownError):
             outcome = CheckpointOutcome(key, None, ErrorDescription.from_error(result))
         else:
-            outcome = _create_refusal(key, format_message(result))
+            outcome = create_refusal(key, format_message(result))
         self._send_outcomes(range(self._settings.worker_count), outcome)
 
     def list_pending(self, now: float) -> list[PendingCheckpointStatus]:
@@ -152,7 +152,7 @@ class CheckpointQuorum:
             self._send_outcome(worker, outcome)
 
     def _refuse_checkpoint(self, key: CheckpointKey, reason: str) -> None:
-        self._refusals[key] = _create_refusal(key, reason)
+        self._refusals[key] = create_refusal(key, reason)
         self._send_outcomes(self._pending.pop(key).reports, self._refusals[key])
 
     def _check_missing_reports(self, key: CheckpointKey) -> None:
@@ -179,6 +179,6 @@ def list_deviating_workers(reports: dict[int, CursorReport], world_size: int) ->
     ]
 
 
-def _create_refusal(key: CheckpointKey, reason: str) -> CheckpointOutcome:
+def create_refusal(key: CheckpointKey, reason: str) -> CheckpointOutcome:
     error = CheckpointError(f"the checkpoint at step {key[0]} was refused: {reason}")
     return CheckpointOutcome(key, None, ErrorDescription.from_error(error))

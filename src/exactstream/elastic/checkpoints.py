@@ -41,7 +41,7 @@ from exactstream.step_log.log import StepLog
 
 _FENCE_ERRORS = (GroupError, RunSupersededError, RolledBackError, CheckpointLocationLostError)
 _TIMER_SECONDS = 0.25
-_END_REASON = "the group changed before it was complete"
+END_REASON = "the group changed before it was complete"
 
 logger = logging.getLogger(__name__)
 
@@ -153,7 +153,7 @@ class GroupCheckpoints(CheckpointQuorum):
                 self._commit_checkpoints()
         self._has_ended = True
         for key in sorted(self._pending):
-            self._refuse_checkpoint(key, _END_REASON)
+            self._refuse_checkpoint(key, END_REASON)
 
     def _commit_checkpoints(self) -> None:
         for key, pending in self._iterate_complete():

@@ -7,14 +7,16 @@ from msgspec.structs import replace
 
 from exactstream.checkpoint.status import RunStatus
 from exactstream.coordination.messages import (
+    CheckpointOutcome,
     CursorReport,
     DependencyResult,
     ErrorDescription,
     RunSettings,
     StopProposal,
 )
+from exactstream.coordination.quorum import create_refusal
 from exactstream.coordination.stopping import StopCollector
-from exactstream.elastic.checkpoints import GroupCheckpoints
+from exactstream.elastic.checkpoints import END_REASON, GroupCheckpoints
 from exactstream.elastic.coordinator.plan_stream import PlanStream
 from exactstream.elastic.coordinator.plans import StepPlanner
 from exactstream.elastic.coordinator.production import Production
@@ -69,7 +71,7 @@ class Group:
         if position.step != join.step:
             self.first_position = Position(position.lineage_id, join.step, UNKNOWN_ITEM)
         self._group_id, self._timeout_seconds = join.group_id, join.timeout_seconds
-        self._all_members = list(members.values())
+        self._all_members = dict(members)  # Also those that have left.
         self._indices = {worker.worker_id: index for index, worker in members.items()}
         self._leave_times = dict.fromkeys(self.settings.list_missing_workers(members), now)
         self._cutter = StepCutter(
@@ -105,6 +107,11 @@ class Group:
         if member := self.members.get(worker):
             member.link.send_message(GroupEvent(self.run_number, message))
 
+    def send_outcome(self, index: int, outcome: CheckpointOutcome) -> None:
+        """A member awaits it even after it has joined another group."""
+        if worker := self._all_members.get(index):
+            worker.link.send_message(GroupEvent(self.run_number, outcome))
+
     def handle_message(self, index: int, message: object, now: float) -> None:
         if isinstance(message, Consumption):
             self.stream.add_consumption(index, message)
@@ -127,7 +134,7 @@ class Group:
         index = self._indices[worker.worker_id]
         del self._leave_times[index]
         self.members[index] = worker
-        self._all_members.append(worker)
+        self._all_members[index] = worker
         self.production.dealer.readmit_worker(worker)
         self.stream.repeat_plans(index, worker.hello.next_plan_step)
         self._stop_collector.query_worker(index)
@@ -204,7 +211,7 @@ class Group:
         cutoff_time = now - self._timeout_seconds
         return any(
             worker.is_connected and not worker.is_closing and worker.receive_time >= cutoff_time
-            for worker in self._all_members
+            for worker in self._all_members.values()
         )
 
     def create_status(self, now: float) -> RunStatus:
@@ -240,6 +247,9 @@ class Group:
         for index, worker in self.members.items():
             worker.link.send_message(Dismissal() if index in self._farewell_steps else message)
         self.checkpoints.end()
+        for index, report in self._held_reports:
+            if isinstance(report, CursorReport):
+                self.send_outcome(index, create_refusal(report.key, END_REASON))
 
     def _close_member(self, index: int) -> None:
         self.stream.consumed_steps.pop(index, None)

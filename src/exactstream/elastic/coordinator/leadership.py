@@ -11,8 +11,9 @@ from typing import Any
 from exactstream.checkpoint.resumption import ResumePoint
 from exactstream.checkpoint.status import STATUS_SECONDS, RunStatus, write_run_status
 from exactstream.coordination.log_writer import SubmitTask
-from exactstream.coordination.messages import ErrorDescription, Liveness, RunSettings
-from exactstream.elastic.checkpoints import GroupCheckpoints
+from exactstream.coordination.messages import CursorReport, ErrorDescription, Liveness, RunSettings
+from exactstream.coordination.quorum import create_refusal
+from exactstream.elastic.checkpoints import END_REASON, GroupCheckpoints
 from exactstream.elastic.coordinator.group import Group
 from exactstream.elastic.coordinator.group_start import GroupStarter, refuse_other_settings
 from exactstream.elastic.coordinator.log_replica import LogReplica
@@ -24,6 +25,7 @@ from exactstream.elastic.messages import (
     Dismissal,
     Farewell,
     GroupEnd,
+    GroupEvent,
     GroupRequest,
     GroupStart,
     OwnerReport,
@@ -104,6 +106,9 @@ class Leadership:
             elif isinstance(message, GroupRequest):
                 if group and index is not None and message.run_number == group.run_number:
                     group.handle_message(index, message.message, now)
+                elif isinstance(message.message, CursorReport):
+                    refusal = create_refusal(message.message.key, END_REASON)
+                    worker.link.send_message(GroupEvent(message.run_number, refusal))
             elif isinstance(message, Farewell):
                 worker.is_closing = True
                 if group and index is not None:
@@ -347,7 +352,7 @@ class Leadership:
             lambda: production.log,
             production.auditor,
             self._submit_task,
-            group.send_message,
+            group.send_outcome,
             partial(self._fail_group, run_number),
             production.next_blocks,
         )

@@ -46,6 +46,7 @@ class PlanStream:
         self._unsent: list[PlannedStep] = []
         self._planned_count = 0
         self._requests: defaultdict[int, set[int]] = defaultdict(set)  # Members by step.
+        self._repeating_members: set[int] = set()  # They get their plans only in `_requests`.
         self._has_sent_end = False
         self._is_window_due = True
 
@@ -68,7 +69,8 @@ class PlanStream:
         for step in self._extents:
             if step >= first_step:
                 self._requests[step].add(member)
-        if self._has_sent_end and not any(member in members for members in self._requests.values()):
+                self._repeating_members.add(member)
+        if self._has_sent_end and member not in self._repeating_members:
             self._send_steps([], [member])
 
     def advance(self) -> bool:
@@ -81,6 +83,7 @@ class PlanStream:
         if self._requests:
             self._flush_steps()
             return self._answer_requests(min(self._requests))
+        self._repeating_members.clear()
         # The step after skipped ones counts as the first of those.
         is_due = self._delivered_position.step < self._stop_step or not self._planned_count
         planned = None
@@ -147,7 +150,8 @@ class PlanStream:
         is_end_due = self._cutter.is_finished and not self._has_sent_end
         if self._unsent or is_end_due:
             self._has_sent_end |= is_end_due
-            self._send_steps(self._unsent, self.consumed_steps)
+            members = [m for m in self.consumed_steps if m not in self._repeating_members]
+            self._send_steps(self._unsent, members)
             self._unsent = []
 
     def _send_steps(self, steps: list[PlannedStep], members: Iterable[int]) -> None:
