@@ -112,6 +112,11 @@ class GroupLog(LogUser):
             self._find_log_end()
         raise self._create_group_error()
 
+    def check_survivors(self, last_run_number: int) -> None:
+        """Raise if the launch of the group with that run number has ended."""
+        self._find_log_end()
+        self._check_join(0, True, last_run_number)
+
     def start_group(
         self,
         world_size: int,

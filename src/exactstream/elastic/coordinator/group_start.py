@@ -20,9 +20,10 @@ def refuse_other_settings(group: PendingGroup) -> bool:
         fail_join(worker, ConfigurationError(worker.settings_difference))
     if deviating:
         worker, join = deviating[0]
-        has_survivor = any(join.last_run_number for _, join in group.joins.values())
         message = f"rank {join.rank} has other arguments: {worker.settings_difference}"
-        group.fail_joins(GroupError(message) if has_survivor else ConfigurationError(message))
+        group.fail_joins(
+            GroupError(message) if group.last_run_number else ConfigurationError(message)
+        )
     return bool(deviating)
 
 
@@ -37,7 +38,7 @@ class GroupStarter:
         """Raise `ConfigurationError` if the members' arguments identify no position."""
         self.group = group
         self.record: Future[GroupRecord] | None = None
-        self._last_run_number = max(join.last_run_number for _, join in group.joins.values())
+        self._last_run_number = group.last_run_number
         self._step = step = group.first_join.step
         self._point = point
         self._has_read = self._has_loaded = False

@@ -50,6 +50,10 @@ _FINAL_ERRORS = (RolledBackError, RunSupersededError, CheckpointLocationLostErro
 logger = logging.getLogger(__name__)
 
 
+def _fail_joins(group: PendingGroup, error: Exception, check: Future[None]) -> None:
+    group.fail_joins(check.exception() or error)
+
+
 class Leadership:
     """Starts complete groups one at a time. Each one ends the previous.
 
@@ -290,7 +294,11 @@ class Leadership:
         try:
             self._starter = starter = GroupStarter(group, self._group_log.job, point)
         except ConfigurationError as error:
-            group.fail_joins(error)
+            if group.last_run_number:  # A rollback may be why the position is unknown.
+                check = partial(self._group_log.check_survivors, group.last_run_number)
+                self._submit_task(check, partial(_fail_joins, group, error))
+            else:
+                group.fail_joins(error)
             return
         replica.is_stale |= not self.production
         self._submit_task(partial(starter.append_record, self._group_log), starter.set_record)

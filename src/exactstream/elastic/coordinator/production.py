@@ -68,6 +68,7 @@ class Production:
         self._segment_number = log.next_segment_number
         self._empty_segment_key: object = None  # The arguments that last gave no segment.
         self._next_number = 0
+        self._known_phase_index = 0  # An owner may have it from an earlier leader's segment.
         self._segment_time = 0.0
         self.next_blocks = NextBlockTable()
         self.next_blocks.add_blocks(NextBlocks(point.item_number, point.state.resume_blocks))
@@ -102,6 +103,7 @@ class Production:
             is_needed = ownership.stop_bound > position.item_number
             if is_in_log and is_needed and not self.table.has_overlap(ownership):
                 self._add_ownership(ownership)
+                self._known_phase_index = max(self._known_phase_index, holding.phase_index)
 
     def set_window(self, window: Window, position: Position) -> None:
         """`position` is a step boundary in the log, before which no consumer needs an item."""
@@ -140,8 +142,7 @@ class Production:
             elif isinstance(message, Progress):
                 self._planner.check_progress(message)
                 ownership.progress = message
-                if message.phase_index > self.log.last_phase_index:
-                    self._replica.is_stale = True
+                self._known_phase_index = max(self._known_phase_index, message.phase_index)
             elif isinstance(message, PhaseSummary):
                 ownership.summary = message
             elif isinstance(message, NextBlocks):
@@ -208,7 +209,7 @@ class Production:
         log, planner, replica = self.log, self._planner, self._replica
         if replica.error and now < self._segment_time + _RETRY_SECONDS:
             return
-        if replica.is_stale:
+        if log.last_phase_index < self._known_phase_index:
             self._segment_time = now
             replica.read_segments()
             return

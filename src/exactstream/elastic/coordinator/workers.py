@@ -58,6 +58,11 @@ class PendingGroup:
     def is_complete(self) -> bool:
         return len(self.joins) == self.member_count
 
+    @property
+    def last_run_number(self) -> int:
+        """The newest group that any member was in. Above 0, the group has a survivor."""
+        return max(join.last_run_number for _, join in self.joins.values())
+
     def list_waiting_workers(self) -> dict[int, Worker]:
         """Return those that have neither cancelled their joins nor disconnected."""
         return {
