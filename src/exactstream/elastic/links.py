@@ -23,7 +23,10 @@ class MemberTransport(Protocol):
         """Keep a connection to exactly these. Other links close without a `remove_link`."""
 
     def set_search(self, group_id: str | None) -> None:
-        """Poll the store for the launch's coordinators and that of `group_id`, or stop."""
+        """Poll the store for the launch's coordinators and that of `group_id`, or stop.
+
+        With "", no join waits for the result, so the polls become rare.
+        """
 
     def start_hosting(self) -> None: ...
 

@@ -34,6 +34,7 @@ _IDLE_SECONDS = 2.0  # After this time without a listing, the intervals start ag
 _RESULT_SECONDS = 0.5  # A leader then answers with its last result, however slow the store is.
 _REPLY_SECONDS = 1.5
 _OWN_POLL_SECONDS = 10.0  # After a leader's timeout.
+_MAX_IDLE_POLL_SECONDS = 10.0  # Before the first join, nothing waits for the search.
 _MARKER_RETRY_SECONDS = 2.0
 
 logger = logging.getLogger(__name__)
@@ -71,16 +72,17 @@ class _Poller:
         self._changed = asyncio.Event()
         self._is_listing = self._has_warned = False
         self._backoff = Backoff(_BACKOFF_WORKER_COUNT)
-        self._next_listing_time = -math.inf
+        self._listing_time = self._next_listing_time = -math.inf
 
-    async def poll_entries(self) -> list[AddressEntry]:
-        """Return the verified entries after the next listing or marker check."""
-        if not self._is_listing:
-            self._is_listing = True
-            self._start_task(self._list_entries())
-        with suppress(TimeoutError):
-            async with asyncio.timeout(_RESULT_SECONDS):
-                await self._changed.wait()
+    async def poll_entries(self, max_age_seconds: float) -> list[AddressEntry]:
+        """Return the verified entries, after the next listing or marker check if they are older."""
+        if time.monotonic() >= self._listing_time + max_age_seconds:
+            if not self._is_listing:
+                self._is_listing = True
+                self._start_task(self._list_entries())
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_RESULT_SECONDS):
+                    await self._changed.wait()
         return [e for e in self._entries if e.address.token not in (self._check_times or ())]
 
     def close(self) -> None:
@@ -104,8 +106,8 @@ class _Poller:
                 if self._check_times.get(address.token, math.inf) <= time.monotonic():
                     self._check_times[address.token] = math.inf
                     self._start_task(self._verify_address(address, self._check_times))
-        self._is_listing = False
-        self._next_listing_time = time.monotonic() + self._backoff.take_interval()
+        self._is_listing, self._listing_time = False, time.monotonic()
+        self._next_listing_time = self._listing_time + self._backoff.take_interval()
         self._announce_change()
 
     async def _verify_address(self, address: Address, check_times: dict[str, float]) -> None:
@@ -164,24 +166,28 @@ class CoordinatorSearch:
     async def _search_store(self, group_id: str) -> None:
         keys = {self._create_rendezvous().key, self._create_rendezvous(group_id).key}
         found_entries: set[AddressEntry] = set()
+        start_time = time.monotonic()
         while True:
-            for entry in await self._poll_entries():
+            age_seconds = time.monotonic() - start_time
+            idle_seconds = 0 if group_id else min(_MAX_IDLE_POLL_SECONDS, 0.5 + age_seconds)
+            for entry in await self._poll_entries(idle_seconds):
                 if entry.key in keys and entry not in found_entries:
                     found_entries.add(entry)
                     self._add_address(convert_address(entry.address))
+            await asyncio.sleep(idle_seconds / 4)
 
-    async def _poll_entries(self) -> list[AddressEntry]:
+    async def _poll_entries(self, max_age_seconds: float) -> list[AddressEntry]:
         try:
             if time.monotonic() >= self._follow_time and (
                 leader := self._service.connect_to_leader()
             ):
-                reply = await send_local_request(leader, b"?", _REPLY_SECONDS)
+                reply = await send_local_request(leader, b"%f" % max_age_seconds, _REPLY_SECONDS)
                 return msgspec.json.decode(reply, type=list[AddressEntry])
         except TimeoutError:  # The leader is paused, or its trainer holds the GIL.
-            self._follow_time = time.monotonic() + _OWN_POLL_SECONDS
+            self._follow_time = 0 if max_age_seconds else time.monotonic() + _OWN_POLL_SECONDS
         except (OSError, ValueError):
             pass
-        return await self._poller.poll_entries()
+        return await self._poller.poll_entries(max_age_seconds)
 
     async def _answer_follower(self, request: bytes) -> bytes:
-        return msgspec.json.encode(await self._poller.poll_entries())
+        return msgspec.json.encode(await self._poller.poll_entries(float(request)))
