@@ -5,6 +5,7 @@ from unittest.mock import patch
 import pytest
 
 from exactstream.reading import read_policy
+from tests.simulation.epoch_ends import create_reference_job, create_small_sources_job
 from tests.simulation.read_load import SimulatedJob
 
 SPLIT_COUNT = 512
@@ -96,3 +97,16 @@ def test_packed_ranks_keep_their_pace_while_they_wait_for_a_confirmation(monkeyp
     job = SimulatedJob(96, SPLIT_COUNT, is_packed=True)
     job.run_until_step(45)
     assert sum(job.waits[1:]) == 0
+
+
+def test_ends_of_source_epochs_delay_no_step():
+    (job := create_reference_job(3, 32, 0)).run_steps()
+    assert max(source.epoch for source in job.planner.get_phase(20).phase.sources) > 0
+    assert sum(job.waits[1:]) == 0
+    assert min(job.leads[60:200]) > 30
+
+
+def test_small_repeating_sources_cost_only_round_trips():
+    (job := create_small_sources_job(True, 12, 0)).run_steps(30)
+    assert sum(job.waits[1:]) < 0.5
+    assert len(job.store.request_times) < 2500

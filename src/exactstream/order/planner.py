@@ -26,6 +26,8 @@ from exactstream.order.transitions import PhaseTables, SourceSummaries, Transiti
 from exactstream.order.transitions_v1 import RulesV1
 from exactstream.order.transitions_v2 import RulesV2
 
+_MAX_SMALL_SOURCE_BYTES = 4 << 20
+
 
 def _create_rules(settings: JobSettings, state: JobState) -> TransitionRules:
     if state.phase.order_version == 1:
@@ -158,7 +160,16 @@ class Planner:
             if progress.ready_round == self.confirmed_round
             for source_index in progress.exhausted_sources
         }
-        self._send_request(self._rules.select_sources(exhausted), needs_lengths=False)
+        indices = self._rules.select_sources(exhausted)
+        self._send_request(indices, needs_lengths=all(map(self._is_small_source, indices)))
+
+    def _is_small_source(self, index: int) -> bool:
+        """Whether evaluating its remaining rows costs less than a second request for its tail."""
+        phase = self._schedule.phase
+        source = phase.sources[index].settings
+        has_tails = self._settings.is_mixture and phase.order_version > 1
+        is_small = source.decoded_byte_count <= _MAX_SMALL_SOURCE_BYTES
+        return has_tails and is_small and source.row_count <= self.start.split_count
 
     def _send_request(self, source_indices: Iterable[int], *, needs_lengths: bool) -> None:
         self._summaries.clear()

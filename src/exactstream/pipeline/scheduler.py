@@ -100,6 +100,9 @@ class Scheduler:
         self._stop_slot = 0  # Rows are demanded for the slots before this one.
         self._is_idle = False  # Whether `take_task` would find nothing again.
         self._has_demands = False
+        # From a phase change that may move its positions until it has regained its depth. The next
+        # phase waits for its reads, so paced ones would add up. See journal/epoch-ends.md.
+        self._has_new_positions = False
         self._queue_item = 0.0
         self._start_phase()
 
@@ -123,6 +126,7 @@ class Scheduler:
         replaced_ids = self.sequencer.handle_event(event)
         self._is_idle = False
         if isinstance(event, PhaseChange):
+            self._has_new_positions |= any(map(any, event.ranges.values()))
             self._plan.change_phase(replaced_ids)
             self._start_phase()
             self._progress.send_report(sys.maxsize)  # The job may have ended.
@@ -216,6 +220,7 @@ class Scheduler:
         self._is_idle = task is None and not self.can_advance
         if self._is_idle and not self._has_demands:
             self._progress.send_report(sys.maxsize)
+            self._has_new_positions &= self.sequencer.is_phase_complete
         return task
 
     def finish_task(self, task: RowTask, result: TaskResult) -> None:
@@ -244,6 +249,7 @@ class Scheduler:
         # Steps that wait only for other ranks make none of this rank's reads urgent.
         ready_step_count = queued_step_count + sequencer.count_unconfirmed_slots() // batch_size
         is_required = ready_step_count <= REQUIRED_STEP_COUNT or self._lacks_offers
+        is_required |= self._has_new_positions
         demand = ReadDemand(
             consumed_item_count=self._consumed_item_count,
             demanded_deadline=demanded_deadline,

@@ -72,6 +72,9 @@ class BlockCache:
     def has_entry(self, key: int) -> bool:
         return key in self._entry_ids
 
+    def is_retained(self, entry_id: int) -> bool:
+        return bool(self._unread_counts[entry_id] >= _RETAINED_ROW_COUNT)
+
     def find_absent_entry(self, key: int) -> int | None:
         """Return the entry of a block that is planned, and not yet requested."""
         entry_id = self._entry_ids.get(key)
@@ -109,7 +112,8 @@ class BlockCache:
 
     def add_following_block(self, previous_id: int, key: int, block: Any, lane_count: int) -> int:
         """Return a new entry for the unplanned block that follows `previous_id` in its lane."""
-        entry_id: int = self._add_entries(np.array([key]), [block], False).item()
+        is_retained = self.is_retained(previous_id)
+        entry_id: int = self._add_entries(np.array([key]), [block], is_retained).item()
         self.last_queue_ids[entry_id] = self.last_queue_ids[previous_id]
         row_count = self.blocks[previous_id].row_count + block.row_count
         self.expiry_indices[entry_id] = self.expiry_indices[previous_id] + lane_count * row_count

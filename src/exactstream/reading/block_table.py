@@ -162,10 +162,11 @@ class BlockTable:
             for part, index in zip(self._slices[slices].tolist(), indices, strict=True)
         ]
 
-    def find_adjacent_block(self, block_id: int, direction: int) -> Any:
+    def find_adjacent_block(self, block_id: int, direction: int, crosses_segments: bool) -> Any:
         """Return the block that a lane reads after `block_id`, or None if it is not known."""
         source = self.source
-        if not 0 <= block_id % source.blocks_per_segment + direction < source.blocks_per_segment:
+        count = source.block_count if crosses_segments else source.blocks_per_segment
+        if not 0 <= block_id % count + direction < count:
             return None
         (block,) = self.list_blocks(np.array([block_id + direction]))
         if block and source.selection.subset:

@@ -107,6 +107,8 @@ class RowPlan:
         self._item_rates = np.minimum(rates, 1 / self.sequencer.split_count)
         if len(schedule.shares) == 1:
             self._item_rates = (rates > 0) / self.sequencer.split_count
+        sources = enumerate(schedule.phase.sources)
+        self.reads.repeating_sources = {index for index, source in sources if source.repeats}
         self.update_rates()
 
     def update_rates(self) -> None:

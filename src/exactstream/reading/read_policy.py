@@ -3,6 +3,7 @@
 1. A request covers `FIRST_STEP_COUNT` steps of its queue, plus as many as remain until its
    deadline, up to `MAX_REQUEST_BYTES`. A store that falls behind thus gets smaller requests.
 2. A read that a step needs within `_URGENT_SECONDS` is *urgent*. It starts at once, and is hedged.
+   So is one that decoding waits for after a phase change, which no rank could have read ahead.
 3. All other reads are *read-ahead*. They start in the order of their deadlines, evenly spaced, so
    that they form no queue in the store that urgent reads and commits would wait in.
 """
@@ -18,6 +19,7 @@ FIRST_STEP_COUNT = 20
 _URGENT_SECONDS = 4.0
 _READ_AHEAD_SECONDS = 120.0
 _FILL_FACTOR = 4  # The read-ahead bandwidth divided by the consumed bandwidth.
+_MIN_FILL_FACTOR = 2  # The same for small requests, whatever they cost the store.
 _MIN_FILL_BYTES_PER_SECOND = 64 << 20  # The minimum read-ahead bandwidth of all ranks together.
 _MIN_CHARGED_BYTES = 256 << 10  # A smaller request costs a store about as much as this one.
 _TIMER_SLACK_SECONDS = 0.05
@@ -133,7 +135,8 @@ class ReadPolicy:
         max_count = self._request_count * self.request_share / 2
         if not demand.is_read_ahead_allowed or len(self._running) >= max_count:
             return None
-        rate = _FILL_FACTOR * demand.items_per_second * demand.item_bytes
+        consumed_rate = demand.items_per_second * demand.item_bytes
+        rate = _FILL_FACTOR * consumed_rate
         rate = max(rate, self.fill_factor * _MIN_FILL_BYTES_PER_SECOND / self._world_size)
         was_empty, self._was_empty = self._was_empty, False
         if was_empty and now > self._read_ahead_time:  # Ranks plan at the same step, so stagger.
@@ -144,7 +147,11 @@ class ReadPolicy:
             return None
         request = self._reads.take_request(*limits)
         start_time = max(self._read_ahead_time, now - _TIMER_SLACK_SECONDS)
-        self._read_ahead_time = start_time + max(request.byte_count, _MIN_CHARGED_BYTES) / rate
+        source = request.source  # A page counts as a block.
+        byte_count = request.byte_count or source.stored_byte_count / source.block_count
+        max_seconds = byte_count / max(1, _MIN_FILL_FACTOR * consumed_rate)
+        seconds = min(max(byte_count, _MIN_CHARGED_BYTES) / rate, max_seconds)
+        self._read_ahead_time = start_time + seconds
         return request
 
     def _has_memory(self, demand: ReadDemand, deadline: float) -> bool:

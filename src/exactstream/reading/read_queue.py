@@ -54,12 +54,14 @@ class ReadQueue:
     Attributes:
         lane_counts: By queue ID, the number of lanes.
         byte_rates: By queue ID, the expected stored bytes per item of the job.
+        repeating_sources: The indices of the sources that have another epoch.
     """
 
     def __init__(self, cache: BlockCache, block_tables: Mapping[int, BlockTable]) -> None:
         self.cache = cache
         self.lane_counts = EMPTY_INTEGERS
         self.byte_rates = np.empty(0)
+        self.repeating_sources: set[int] = set()
         self._block_tables = block_tables
         # A deadline, then a source index and a page ID, or `_BLOCK` and a block's key.
         self._heap: list[tuple[int, int, int]] = []
@@ -107,15 +109,23 @@ class ReadQueue:
         max_block_bytes = min(max_bytes, MAX_REQUEST_BYTES)
         max_bytes = limit_request_bytes(max_bytes, lane_count)
         max_bytes = min(max_bytes, max_item_count * self.byte_rates.item(queue_id))
-        entry_ids = np.array(self._list_adjacent_entries(entry_id, max_bytes, max_block_bytes))
-        byte_count, source_index = cache.request_blocks(entry_ids), cache.get_source_index(entry_id)
-        source, blocks = self._block_tables[source_index].source, cache.blocks[entry_ids].tolist()
+        source = self._block_tables[source_index := cache.get_source_index(entry_id)].source
+        # Each epoch needs other blocks of a small source, and one request can fetch them all.
+        reads_file = source_index in self.repeating_sources and cache.is_retained(entry_id)
+        if reads_file := reads_file and source.stored_byte_count <= MAX_REQUEST_BYTES:
+            max_bytes = max_block_bytes
+        adjacent_ids = self._list_adjacent_entries(entry_id, max_bytes, max_block_bytes, reads_file)
+        byte_count = cache.request_blocks(entry_ids := np.array(adjacent_ids))
+        blocks = cache.blocks[entry_ids].tolist()
         return ReadRequest(source, source_index, None, entry_ids, blocks, byte_count, deadline)
 
     def _list_adjacent_entries(
-        self, first_id: int, max_bytes: float, max_block_bytes: float
+        self, first_id: int, max_bytes: float, max_block_bytes: float, reads_file: bool
     ) -> list[int]:
-        """Return `first_id` with the absent blocks around it that are planned or in its lane."""
+        """Return `first_id` with the absent blocks around it that are planned or in its lane.
+
+        With `reads_file`, all blocks of its file count as its lane.
+        """
         cache, entry_ids = self.cache, [first_id]
         first_block, lane_row_count = cache.blocks[first_id], cache.lane_row_counts.item(first_id)
         table = self._block_tables[cache.get_source_index(first_id)]
@@ -126,8 +136,9 @@ class ReadQueue:
                 key = cache.keys.item(previous_id) + direction
                 if (entry_id := cache.find_absent_entry(key)) is not None:
                     block = cache.blocks[entry_id]
-                elif row_count > 0 and not cache.has_entry(key):
-                    block = table.find_adjacent_block(cache.get_block_id(previous_id), direction)
+                elif (row_count > 0 or reads_file) and not cache.has_entry(key):
+                    block_id = cache.get_block_id(previous_id)
+                    block = table.find_adjacent_block(block_id, direction, reads_file)
                 else:
                     break
                 # Each file takes a request of its own, and those should run concurrently.
