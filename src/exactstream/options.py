@@ -1,6 +1,7 @@
 """The option groups of `Loader`."""
 
 import os
+import re
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass, field, fields
 from typing import Any, Literal
@@ -46,6 +47,8 @@ class Source:
             rows may have been in another subset of an earlier build.
         subset: A range within 0 to 1 that selects that share of each file's rows.
             Disjoint ranges share no row. It is fixed by the source's first run.
+        added_after: The fingerprint of an earlier build in `index_location`. The source then has
+            only the rows that this build lacks, which lets a job on that build add later files.
         filter: Takes a row's dict before the transform. A row for which it returns a false value
             is counted, but is neither delivered nor bad. A data error makes the row bad.
         transform: Replaces the loader's `transform` for this source.
@@ -69,6 +72,7 @@ class Source:
     columns: Sequence[str] | None = None
     allow_repeated_rows: bool = False
     subset: tuple[float, float] = (0.0, 1.0)
+    added_after: str | None = None
     filter: Callable[[dict[str, Any]], object] | None = None
     transform: Callable[..., Any] | None = None
     excluded_paths: Collection[Location] = field(default=(), hash=False)
@@ -80,6 +84,11 @@ class Source:
         check_weight(self.weight)
         check_epoch_count(self.epoch_count)
         check_subset(self.subset)
+        if not ((value := self.added_after) is None or re.fullmatch("[0-9a-f]{32}", f"{value}")):
+            text = redact_locations(repr(value))
+            raise ConfigurationError(
+                f"added_after must be a build's fingerprint of 32 hexadecimal digits, got {text}"
+            )
         for name in ("filter", "transform"):
             if not ((function := getattr(self, name)) is None or callable(function)):
                 raise ConfigurationError(f"Source.{name} must be callable, got {function!r}")

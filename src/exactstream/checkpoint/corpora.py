@@ -1,6 +1,6 @@
 """Compares a run's corpora with those of the checkpoint that it resumes."""
 
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 from enum import Enum, auto
 from functools import partial
 from typing import NamedTuple
@@ -61,6 +61,9 @@ class CorpusFiles(NamedTuple):
             Raises `DataError` if the exclusions leave one of its rows.
         check_equal_files: Takes the pinned settings, the job's exclusions, and those with which the
             source has run. Raises `ConfigurationError` if it has a copy of a file with a new one.
+        check_added_rows: Takes the settings of a new source with `added_after`, and those of all
+            sources. Raises `ConfigurationError` if another one of its location has its rows.
+        report_later_build: Takes the pinned settings, and logs how to add the latest build's rows.
     """
 
     encode_table: Callable[[], bytes]
@@ -86,6 +89,8 @@ class CorpusFiles(NamedTuple):
     check_equal_files: Callable[[SourceSettings, JobExclusions, JobExclusions], None] = lambda *_: (
         None
     )
+    check_added_rows: Callable[[SourceSettings, Sequence[SourceSettings]], None] = lambda *_: None
+    report_later_build: Callable[[SourceSettings], None] = lambda _: None
 
 
 def pin_sources(
@@ -99,6 +104,10 @@ def pin_sources(
         if previous.fingerprint != source.fingerprint and source.name in corpora:
             source = corpora[source.name].pin_source(source, previous)
         sources.append(source)
+    continued = {source.added_after for source in sources}
+    for source, latest in zip(sources, settings.sources, strict=True):
+        if source.is_used and source.fingerprint not in (latest.fingerprint, *continued):
+            corpora[source.name].report_later_build(source)
     return replace(settings, sources=tuple(sources))
 
 
@@ -186,8 +195,8 @@ def _check_skipped_rows(
     files: CorpusFiles | None,
     find_table: FindTable,
 ) -> None:
-    others = {(s.name, s.fingerprint, s.subset): s for s in skipped_sources if s.is_used}
-    if (source.name, source.fingerprint, source.subset) in others:
+    others = {(s.name, s.fingerprint, s.selection_key): s for s in skipped_sources if s.is_used}
+    if (source.name, source.fingerprint, source.selection_key) in others:
         return
     for other in (other for other in others.values() if other.name != source.name):
         if relation := _describe_overlap(source, other, files, find_table):
@@ -196,6 +205,15 @@ def _check_skipped_rows(
                 f"{other.name!r}, so skipped rows would be delivered; keep that name and index. "
                 "To deliver them, pass Source(allow_repeated_rows=True)"
             )
+
+
+def _describe_addition(source: SourceSettings, other: SourceSettings) -> str:
+    if not source.added_after:
+        return f"Source(added_after={other.fingerprint!r}) selects those of a later build."
+    return (
+        "added_after must name the job's last build. Build again with exclude for a file that has "
+        "moved or edited rows, or with the confirm_deletions that its build has printed."
+    )
 
 
 def _check_repeated_rows(
@@ -210,5 +228,6 @@ def _check_repeated_rows(
         raise ConfigurationError(
             f"source {source.name!r} {relation} the corpus that the checkpoint names "
             f"{other.name!r}, so consumed rows would repeat; keep that name and its index, and add "
-            "only new files as a new source. To repeat rows, pass Source(allow_repeated_rows=True)"
+            f"only new files as a new source. {_describe_addition(source, other)} To repeat rows, "
+            "pass Source(allow_repeated_rows=True)"
         )

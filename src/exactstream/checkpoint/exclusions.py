@@ -140,8 +140,11 @@ def extend_exclusions(
                 corpora[name].check_token_headers(paths)
             if name in corpora and name not in saved and not source.allow_repeated_rows:
                 _check_edited_paths(corpora[name].list_edited_paths(source), exclusions.get(name))
-        known_names = {*recorded, *(manifest.state.phase.settings_by_name if manifest else ())}
+        started_names = manifest.state.phase.settings_by_name if manifest else {}
+        known_names = {*recorded, *started_names}
         for source in sources:
+            if source.added_after and (name := source.name) in corpora.keys() - started_names:
+                corpora[name].check_added_rows(source, sources)
             if (name := source.name) in corpora and source.is_used:
                 accepted = recorded if name in known_names else {}
                 corpora[name].check_equal_files(source, exclusions, accepted)

@@ -209,4 +209,6 @@ def _find_missing_argument(replayed: JobSettings, own: JobSettings, state: JobSt
             return f"the previous transform argument for source {source.name!r}"
         if source.subset != own_source.subset:
             return f"subset={source.subset} for source {source.name!r}"
+        if source.added_after != own_source.added_after:
+            return f"added_after={source.added_after or None!r} for source {source.name!r}"
     return None

@@ -127,7 +127,13 @@ class SkipDefinition(Struct, frozen=True):
 def describe_functions(settings: JobSettings) -> dict[str, object]:
     """Return, for each source with a function, the settings for which its sample is valid."""
     return {
-        s.name: (settings.transform_version, s.columns, s.has_filter, s.fingerprint, s.subset)
+        s.name: (
+            settings.transform_version,
+            s.columns,
+            s.has_filter,
+            s.fingerprint,
+            s.selection_key,
+        )
         for s in settings.sources
         if s.has_filter or s.has_transform
     }
@@ -144,7 +150,12 @@ class SkippedSource(Struct, frozen=True):
         """Return whether the cursors of `state` are known to have passed all of these rows."""
         source, own = state.phase.sources[source_index], self.phase
         if (
-            len({(s.pass_key, s.stripes, s.lane_count, s.settings.subset) for s in (source, own)})
+            len(
+                {
+                    (s.pass_key, s.stripes, s.lane_count, s.settings.selection_key)
+                    for s in (source, own)
+                }
+            )
             > 1
         ):
             return source.epoch > own.epoch

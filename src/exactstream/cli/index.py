@@ -104,6 +104,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="make a shuffled copy even of files that can be read in small blocks",
     )
     parser.add_argument(
+        "--detach",
+        action="store_true",
+        help="make and verify a shuffled copy, after which the data files may be deleted",
+    )
+    parser.add_argument(
         "--block-bytes",
         type=parse_count,
         metavar="COUNT",
@@ -170,6 +175,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             block_bytes=arguments.block_bytes,
             prefer_in_place=arguments.prefer_in_place,
             always_copy=arguments.always_copy,
+            detach=arguments.detach,
             process_count=arguments.processes,
             max_temporary_bytes=arguments.max_temporary_bytes,
             rank=rank,
@@ -197,7 +203,7 @@ def _estimate_index(arguments: argparse.Namespace, paths: list[str] | None) -> I
         options = choose_scan_options(
             files,
             arguments.block_bytes,
-            arguments.always_copy,
+            arguments.always_copy or arguments.detach,
             arguments.prefer_in_place,
             token_files,
             arguments.columns,
@@ -278,6 +284,8 @@ def _print_summary(summary: IndexSummary) -> None:
             f"({summary.sidecar_byte_count / summary.data_byte_count:.1%} of the data)"
         )
     print_line(f"Fingerprint: {summary.fingerprint}")
+    if summary.is_detached:
+        print_line("The copy is verified and detached: this build needs none of its data files")
     if ignored_files := summary.ignored_files:
         total_size = format_bytes(sum(ignored.size for ignored in ignored_files))
         print_line(f"Ignored files: {len(ignored_files):,} ({total_size}), largest first")

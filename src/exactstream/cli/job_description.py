@@ -21,6 +21,7 @@ class SourceDescription:
     consumed_epochs: float
     epoch_count: float | None
     subset: tuple[float, float]
+    added_after: str | None
     filtered_row_count: int
 
 
@@ -88,6 +89,7 @@ def _describe_settings(manifest: Manifest) -> SettingsDescription:
                 phase.epoch + position / source.row_count,
                 source.epoch_count,
                 source.subset,
+                source.added_after or None,
                 state.filtered_row_counts.get(source.name, 0),
             )
         )
@@ -142,6 +144,7 @@ def _format_settings(settings: SettingsDescription) -> list[tuple[str, str]]:
             f"weight {_format_schedule(source.weights)}",
         ]
         parts += [f"subset {source.subset}"] * (source.subset != WHOLE_SUBSET)
+        parts += [f"added after {source.added_after}"] * bool(source.added_after)
         parts += [f"{source.filtered_row_count:,} rows filtered"] * (source.filtered_row_count > 0)
         rows.append((f"Source {source.name}", "; ".join(parts)))
     return rows

@@ -182,10 +182,10 @@ def _replay_steps(
 ) -> Iterator[ReplayedStep]:
     @cache
     def open_source(
-        name: str, columns: tuple[str, ...] | None, subset: tuple[float, float]
+        name: str, columns: tuple[str, ...] | None, subset: tuple[float, float], added_after: str
     ) -> Index:
         index = resources.enter_context(_open_index(arguments, locations[name], columns))
-        index.set_subset(subset)
+        index.set_subset(subset, added_after)
         return index
 
     create_pool = cache(partial(_create_pool, arguments, resources))
@@ -198,7 +198,7 @@ def _replay_steps(
     for steps, job in replayer.divide_steps(arguments.step):
         describe_balance(balance, job.packing)
         sources, pool = [source for source in job.sources if source.name in locations], None
-        indexes = {s.name: open_source(s.name, s.columns, s.subset) for s in sources}
+        indexes = {s.name: open_source(s.name, s.columns, *s.selection_key) for s in sources}
         if arguments.read_data:
             pool = create_pool(
                 bool(job.packing), frozenset(s.name for s in sources if s.has_filter)

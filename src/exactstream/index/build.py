@@ -17,6 +17,12 @@ from exactstream.index import distributed
 from exactstream.index.build_plan import BuildPlan
 from exactstream.index.builder import RankBuilder
 from exactstream.index.copy_decision import is_copy_certain
+from exactstream.index.detached import (
+    add_deleted_files,
+    check_deleted_files,
+    keep_scan_options,
+    warn_of_builds_in_place,
+)
 from exactstream.index.file_table import FileTable, IndexedFile, ScanOptions
 from exactstream.index.index_log import read_index_log
 from exactstream.index.kept_blocks import plan_scan_tasks
@@ -77,6 +83,7 @@ class IndexSummary:
         damaged_files: The files of which only the complete rows are in the index.
         unconfirmed_paths: The files of earlier builds that are gone, and whose rows may have moved.
         confirmation_key: The value of `confirm_deletions` for those files, or "".
+        is_detached: Whether the data files may be deleted.
     """
 
     index_location: str
@@ -94,6 +101,7 @@ class IndexSummary:
     damaged_files: list[IndexedFile]
     unconfirmed_paths: list[str]
     confirmation_key: str
+    is_detached: bool
 
 
 def build_index(
@@ -119,6 +127,7 @@ def build_index(
     # Gives the better shuffle of a copy on a file system too. Off because reads are cheap there,
     # and the copy takes storage. Turn it on for a long run on a file system. See the same entry.
     always_copy: bool = False,
+    detach: bool = False,
     process_count: int | None = None,
     max_temporary_bytes: int | None = None,
     rank: int = 0,
@@ -164,6 +173,8 @@ def build_index(
             By default, the index holds a shuffled copy of the corpus if both locations are on
             object stores, or if most of the data has no small blocks.
         always_copy: Whether the index holds a shuffled copy in every case.
+        detach: Whether to make a shuffled copy, read all of it back, and so allow the deletion of
+            the data files. This and all later builds in `index_location` then keep deleted files.
         process_count: The number of scanning processes. The default is one per available core.
         max_temporary_bytes: The space in `TMPDIR` for the rows that await their shuffle, by default
             half of the free space. Rows that do not fit pass through `index_location`.
@@ -228,6 +239,13 @@ def build_index(
         )
         own_build = previous if previous and previous.location == index_store.location else None
         options = adapt_scan_options(options, files, previous)
+        local_build = previous and previous.find_build(index_store.location)
+        detach = bool(detach or (local_build and local_build.root.is_detached))
+        if detach and prefer_in_place:
+            raise ConfigurationError("prefer_in_place=True is not possible in a detached index")
+        files = add_deleted_files(local_build, files, [file.path for file in ignored_files])
+        if local_build and any(file.is_deleted for file in files):
+            options = keep_scan_options(options, local_build, block_bytes)
         # Only a scan with `key_columns` omits the columns that `columns` lacks.
         scan_options = options if key_columns else msgspec.structs.replace(options, columns=None)
         read_tombstones(index_store)  # Reports their damage before the scan stages erased rows.
@@ -240,7 +258,7 @@ def build_index(
             )
         # Unlike `previous`, this is the same before and after rank 0 publishes.
         imported_fingerprint = previous.imported_fingerprint if previous else ""
-        optional_keys = [*cleaned_paths, confirm_deletions]
+        optional_keys = [*cleaned_paths, confirm_deletions, "detached" * detach]
         if previous_index is not None:  # After a takedown there, this index is not up to date.
             with closing(open_store(previous_index, storage_options)) as previous_store:
                 optional_keys.append(read_index_log(previous_store).state.tombstone_checksum)
@@ -254,6 +272,8 @@ def build_index(
         )
         digest_tasks = plan_digest_tasks(previous, data_store.location, files)
         kept_files = find_kept_files(own_build, data_store.location, files, options, finished_names)
+        if local_build:
+            check_deleted_files(local_build, data_store.location, files, kept_files)
         scanned_files = [file for file in files if file.path not in kept_files]
         previous_key = previous.compute_history_key() if previous else ""
         tasks = plan_scan_tasks(
@@ -274,7 +294,8 @@ def build_index(
             confirm_deletions or "",
             log_state,
             previous_index,
-            is_copy_certain(files, options, bool(kept_files), data_store, index_store),
+            detach or is_copy_certain(files, options, bool(kept_files), data_store, index_store),
+            detach,
         )
         if plan.is_copy_certain:
             plan = divide_scan_by_groups(plan, scan_options, world_size)
@@ -292,6 +313,8 @@ def build_index(
             max_temporary_bytes,
         ).run_build()
         root, table = recover_build(index_store, allow_damaged_index=False)
+        if detach and rank == 0:
+            warn_of_builds_in_place(index_store, storage_options)
     summary = _create_summary(index_store.location, root, table, ignored_files)
     if rank == 0:
         if remedy := describe_confirmation(table):
@@ -393,6 +416,7 @@ def _create_summary(
         damaged_files=[file for file in files if file.damage],
         unconfirmed_paths=sorted(file.path for file in list_unconfirmed_files(table)),
         confirmation_key=compute_confirmation_key(table),
+        is_detached=root.is_detached,
     )
 
 

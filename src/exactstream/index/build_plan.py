@@ -50,6 +50,7 @@ class BuildPlan(NamedTuple):
     log_state: IndexState = IndexState()
     previous_index: Location | None = None
     is_copy_certain: bool = False
+    is_detached: bool = False
     group_lengths: Sequence[int] = ()
 
 

@@ -18,6 +18,12 @@ from exactstream.index.build_plan import (
 )
 from exactstream.index.candidates import CandidateTask
 from exactstream.index.copy_decision import needs_copy
+from exactstream.index.detached import (
+    ReadBackTask,
+    check_read_back,
+    check_repeated_files,
+    plan_read_back_tasks,
+)
 from exactstream.index.erased_content import read_erased_content
 from exactstream.index.file_identity import PreviousFiles, mark_ambiguous_files, mark_edited_files
 from exactstream.index.file_table import FileTable, IndexedFile, RowMove
@@ -28,7 +34,7 @@ from exactstream.index.key_columns import InvalidKeyError
 from exactstream.index.key_join import JoinTask
 from exactstream.index.key_lookup import KeyLookup, LookupQuery, RunPhase
 from exactstream.index.keyed_moves import KeyedMoveSearch
-from exactstream.index.layout import encode_object
+from exactstream.index.layout import CopyLayout, encode_object
 from exactstream.index.leases import list_leases
 from exactstream.index.lookup_tables import (
     TableTask,
@@ -216,8 +222,10 @@ class RankBuilder:
             tasks: Sequence[Task] = plan.tasks
             for phase, task_type in _KEYED_PHASES if plan.options.key_columns else _PHASES:
                 self._run_own_tasks(tasks := self._receive_work(phase, task_type, tasks))
-            copy_tasks = self._copy_groups(self._receive_work("groups", list[GroupInput], tasks))
-            self._wait_until(self._is_published, copy_tasks)
+            tasks = self._copy_groups(self._receive_work("groups", list[GroupInput], tasks))
+            if plan.is_detached:
+                self._run_own_tasks(tasks := self._receive_work("reads", list[ReadBackTask], tasks))
+            self._wait_until(self._is_published, tasks)
 
     def _prepare_scan(self) -> PreviousFiles:
         """Wait for the digests of the earlier files, and add what a scan needs to `inputs`."""
@@ -294,6 +302,7 @@ class RankBuilder:
             if has_copy := plan.is_copy_certain or needs_copy(plan.options, summaries):
                 files = set_copy_checksums(plan, files, summaries)
             table = self._create_file_table(previous_files, files, summaries)
+            check_repeated_files(plan.files, table.files, summaries, previous_files)
             check = BuildCheck(plan, previous_files, table, summaries, store, options)
             check.check_takedowns(has_copy)
 
@@ -312,6 +321,8 @@ class RankBuilder:
                 write_group_manifests([GroupManifest(g.group, g.files) for g in groups], store)
                 self._send_work("groups", groups)
                 self._wait_for_tasks(self._copy_groups(groups))
+                if plan.is_detached:
+                    self._read_back_copy(layout, table, groups)
             else:
                 self._upload_withheld_sidecars(table, summaries)
             publish_index(plan, table, summaries, layout, self._lookup_hash, store, check_build)
@@ -322,6 +333,19 @@ class RankBuilder:
                 check_takedowns()  # The copy so far can hold the rows of a concurrent takedown.
             raise
         check.inherit_takedowns()  # No record of `previous_index` stops this publication.
+
+    def _read_back_copy(
+        self, copy: CopyLayout, table: FileTable, new_groups: Sequence[GroupInput]
+    ) -> None:
+        """Check the groups that no detached build has checked."""
+        plan, store = self.plan, self.index_store
+        build = plan.previous_build and plan.previous_build.find_build(store.location)
+        is_checked = build and build.root.is_detached
+        keys = {g.key for g in ([g.group for g in new_groups] if is_checked else copy.groups)}
+        tasks = plan_read_back_tasks(copy, table.files, keys, plan.key)
+        self._distribute_tasks("reads", tasks)
+        with distributed.share_data_errors(plan, store, self.world_size):
+            check_read_back(tasks, store)
 
     def _create_file_table(
         self, previous: PreviousFiles, files: list[IndexedFile], summaries: Sequence[ScannedFile]

@@ -17,7 +17,7 @@ from exactstream.formats.base import Buffer, FileRecord, IntArray
 
 FORMAT_VERSION = 3  # Fingerprints and group keys hash it.
 LOG_VERSION = 4  # Of log records and roots, so that an earlier release cannot build past the log.
-KEYED_VERSION = 5  # Of the roots of builds with `key_columns`, which release 0.2 would ignore.
+KEYED_VERSION = 5  # Of the roots of builds with options that release 0.2 would ignore.
 ROOT_NAME = "exactstream-index"
 BACKUP_NAME = "exactstream-backup"
 COPY_DIRECTORY = "copies"
@@ -102,6 +102,7 @@ class Root(msgspec.Struct):
     copy: CopyLayout | None = None  # If set, the pages describe the copy instead of the data files.
     generation: int = 0  # Counts the location's publications, from version 4 on.
     has_key_columns: bool = False
+    is_detached: bool = False  # See `index/detached.py`.
     lookup_hash: int = 0  # Names the list of the tables of `index/lookup_tables.py`.
 
 

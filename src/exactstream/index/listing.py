@@ -29,6 +29,7 @@ class DataFile(NamedTuple):
         source_path: The first path of the corpus that links to the same file.
         companion: The `.idx` file, if this is the `.bin` file of a Megatron dataset.
         shard_listing: What `index.json` states, if this is an MDS shard.
+        stored_version_key: Only for a deleted original of a detached index: its last version key.
     """
 
     path: str
@@ -37,12 +38,17 @@ class DataFile(NamedTuple):
     source_path: str
     companion: ObjectVersion | None = None
     shard_listing: ShardListing | None = None
+    stored_version_key: int = 0
+
+    @property
+    def is_deleted(self) -> bool:
+        return self.stored_version_key != 0
 
     def compute_version_key(self, data_location: str) -> int:
         """Return a hash that changes when the file is rewritten, or its `shard_listing`."""
         listing = (self.shard_listing,) if self.shard_listing else ()
         values = (data_location, self.size, self.version, self.companion, *listing)
-        return xxh3_64_intdigest(msgspec.msgpack.encode(values))
+        return self.stored_version_key or xxh3_64_intdigest(msgspec.msgpack.encode(values))
 
 
 def list_data_files(

@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from exactstream.errors import DataError
 from exactstream.formats.registry import find_format_by_extension, remove_extension
 from exactstream.index.build_plan import BuildPlan
 from exactstream.index.file_identity import PreviousFiles
@@ -64,7 +65,9 @@ class MoveSearch:
 
     def check_keys(self, erased_digests: Iterable[int]) -> None:
         """Delete damaged keys, if some of those that no lookup checks are damaged."""
-        previous = self._previous
+        previous, build = self._previous, self._plan.previous_build
+        if self._plan.is_detached and not (build and build.root.is_detached):
+            delete_damaged_keys(self._store, previous.files_by_digest)  # This is the last chance.
         digests = {f.digest for f in self._absent_files if f.file_id in previous.latest_row_counts}
         has_new_rows = any(map(previous.count_new_rows, self._files))
         if has_new_rows and delete_damaged_keys(self._store, digests.union(erased_digests)):
@@ -74,6 +77,11 @@ class MoveSearch:
         digests = list_keyed_digests(self._store)
         pairs = zip(self._plan.files, self._files, strict=True)
         files = [source for source, file in pairs if file.row_count and file.digest not in digests]
+        if paths := [file.path for file in files if file.is_deleted]:
+            raise DataError(
+                f"{self._store.location}/keys lacks intact row keys of {paths[:10]}, whose "
+                "originals are deleted; restore the keys or all originals"
+            )
         return [
             KeyTask(f"{SCAN_DIRECTORY}/{compute_key('keys', group)}", group, self._plan.options)
             for group in group_by_size(files)

@@ -22,7 +22,7 @@ def check_original_files(index: Index) -> None:
 
     An object store lists their directories once. An index without copies causes no request.
     """
-    if not index.has_copies:
+    if not index.has_copies or index.is_detached:
         return
     files, selection = index.list_files(), index.selection
     offsets = compute_file_offsets(files)

@@ -351,10 +351,18 @@ def find_shared_file(
     old_subset: tuple[float, float],
     new: BuildFiles,
     new_subset: tuple[float, float],
+    added_rows: RowRanges | None = None,
 ) -> str | None:
-    """Return the path in `new` of a file that may have a row in both subsets, or None."""
+    """Return the path in `new` of a file that may have a row in both subsets, or None.
+
+    `added_rows` are the only rows of `new` that count. They must rule out every kind of move.
+    """
     matcher = FileMatcher(old, new)
     old_rows, new_rows = old.select_subset(old_subset, new), new.select_subset(new_subset, old)
+    counted_paths = {file.path for file in new.files}
+    if added_rows:
+        new_rows, counts = added_rows, added_rows.count_rows_before(np.array(new.row_offsets))
+        counted_paths = {new.files[index].path for index in np.flatnonzero(np.diff(counts))}
     unmatched_indices = []
     for old_index in (index for index, file in enumerate(old.files) if file.row_count):
         if (new_index := matcher.find_match(old_index)) is None:
@@ -367,12 +375,13 @@ def find_shared_file(
     for index in unmatched_indices:
         # An edited or undecided file may repeat rows at unknown indices.
         file = matcher.undecided_files.get(index)
-        if files := matcher.list_versions(index) + matcher.list_similar_files(index):
-            return files[0].path
+        files = matcher.list_versions(index) + matcher.list_similar_files(index)
+        if paths := [other.path for other in files if other.path in counted_paths]:
+            return paths[0]
         if file and file.size == old.files[index].size:  # Most corpora have some equal names.
             return file.path
     # With `key_columns`, any number of rows can move and keep their subset values.
     shares_values = max(old_subset[0], new_subset[0]) < min(old_subset[1], new_subset[1])
-    needs_evidence = not (shares_values and new.options.key_columns)
-    paths = matcher.find_move_targets(range(len(old.files)), needs_evidence=needs_evidence)
-    return min(paths, default=None)
+    needs_evidence = not (shares_values and (new.options.key_columns or added_rows))
+    targets = matcher.find_move_targets(range(len(old.files)), needs_evidence=needs_evidence)
+    return min(targets & counted_paths, default=None)

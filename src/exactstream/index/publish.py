@@ -61,6 +61,7 @@ def publish_index(
     root = layout.Root(plan.key, plan.data_location, store.location, files[0].path, copy=copy)
     root.file_count, root.row_count = len(files), sum(file.row_count for file in files)
     root.has_key_columns, root.lookup_hash = bool(plan.options.key_columns), lookup_hash
+    root.is_detached = plan.is_detached
     root.token_row_count = sum(s.row_count for s in summaries if s.format_name in TOKEN_FORMATS)
     objects: ScannedObjects = (
         (scanned.describe_file(file.path, file.size), scanned)

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator, Sequence
 from copy import copy
 from dataclasses import replace
 from functools import cached_property, lru_cache, partial
-from itertools import groupby
+from itertools import compress, groupby
 from typing import Any, NamedTuple, Self
 
 import numpy as np
@@ -36,7 +36,7 @@ from exactstream.index.pages import LoadedPage
 from exactstream.index.row_selection import IDENTITY_MAP, ExcludedRows, RowSelection
 from exactstream.index.shuffled.blocks import decode_block
 from exactstream.index.shuffled.reader import CopyReader, create_tombstone_error
-from exactstream.index.subsets import select_subset
+from exactstream.index.subsets import select_earlier_rows, select_subset
 from exactstream.order.ragged import expand_ranges
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import compute_offsets
@@ -110,6 +110,7 @@ class IndexSnapshot(NamedTuple):
     read_options: ReadOptions
     subset_bounds: tuple[float, float]
     subset: RowRanges | None
+    added_after: str
     exclusions: Exclusions | None
     list_url: str | None
 
@@ -119,7 +120,10 @@ class IndexSnapshot(NamedTuple):
         stores = index_store, open_data_store(self.root)
         index = Index(self.root, *stores, self.read_options, open_data_store, options)
         index.selection = replace(
-            index.selection, subset_bounds=self.subset_bounds, subset=self.subset
+            index.selection,
+            subset_bounds=self.subset_bounds,
+            subset=self.subset,
+            added_after=self.added_after,
         )
         index.list_url = self.list_url
         return index.exclude_rows(self.exclusions)
@@ -143,6 +147,7 @@ class Index:
     Attributes:
         fingerprint: Identifies the files' paths, content and block boundaries, but no location.
         has_token_rows: Whether the files are Megatron files or flat token arrays.
+        is_detached: Whether it has a copy, and its location's latest build needs no data files.
         copy_reader: The reader of the shuffled copy, if the index has one.
         root_byte_count: The approximate memory of an open index from which nothing is read.
         selection: The rows that a job's source may read. All others keep their row IDs.
@@ -164,7 +169,7 @@ class Index:
         self.fingerprint = root.fingerprint
         self.row_count = root.row_count
         self.has_token_rows = root.token_row_count > 0
-        self.has_copies = root.sidecar_byte_count > 0
+        self.has_copies, self.is_detached = root.sidecar_byte_count > 0, root.is_detached
         self.file_count = root.file_count
         self.block_count = root.block_count
         self.stored_byte_count = root.stored_byte_count
@@ -248,6 +253,7 @@ class Index:
             self._read_options,
             self.selection.subset_bounds,
             self.selection.subset,
+            self.selection.added_after,
             self._exclusions,
             self.list_url,
         )
@@ -259,15 +265,35 @@ class Index:
         self.stores.append(store := open_store(location, self._storage_options))
         return store
 
-    def set_subset(self, subset: tuple[float, float], file_table: bytes | None = None) -> None:
-        """Limit `selection`, also in `find_build`. Call it first. It needs the file table."""
-        if subset != WHOLE_SUBSET and self.row_count:
-            table = decode_file_table(file_table or self.encode_file_table(), self.location)
-            files = load_inherited_values(table, self.index_store).files
-            self.edited_paths = [f.path for f in files if f.is_edited or f.may_be_edited]
-            self.selection = RowSelection(
-                self.row_count, self.row_map, subset, select_subset(files, subset)
-            )
+    def set_subset(
+        self,
+        subset: tuple[float, float],
+        added_after: str = "",
+        file_table: bytes | None = None,
+        earlier_file_table: bytes | None = None,
+    ) -> None:
+        """Limit `selection`, also in `find_build`. Call it first. It reads the omitted tables."""
+        if (subset, added_after) == (WHOLE_SUBSET, "") or not self.row_count:
+            return
+        table = decode_file_table(file_table or self.encode_file_table(), self.location)
+        files = load_inherited_values(table, self.index_store).files
+        rows = select_subset(files, subset)
+        if added_after:
+            data = earlier_file_table or self._read_table(added_after)
+            earlier = decode_file_table(data, f"{self.location}/tables/{added_after}/files")
+            rows = rows.subtract_rows(select_earlier_rows(files, earlier.files))
+            counts = np.diff(rows.count_rows_before(compute_file_offsets(files)))
+            files = list(compress(files, counts)) if subset != WHOLE_SUBSET else []
+        self.edited_paths = [f.path for f in files if f.is_edited or f.may_be_edited]
+        self.selection = RowSelection(self.row_count, self.row_map, subset, rows, added_after)
+
+    def _read_table(self, fingerprint: str) -> bytes:
+        try:
+            return self.index_store.read_object(layout.get_file_table_name(fingerprint))
+        except FileNotFoundError:
+            raise ConfigurationError(
+                f"added_after={fingerprint!r} is the fingerprint of no build in {self.location}"
+            ) from None
 
     def exclude_rows(self, exclusions: Exclusions | None) -> Index:
         """Return a view whose `selection` has `exclusions`. It shares this index's stores."""
@@ -317,8 +343,8 @@ class Index:
             self._open_data_store,
             self._storage_options,
         )
-        index.list_url = self.list_url
-        index.set_subset(self.selection.subset_bounds)
+        index.list_url, index.is_detached = self.list_url, self.is_detached and bool(root.copy)
+        index.set_subset(self.selection.subset_bounds, self.selection.added_after)
         return index
 
     def merge_page_reads(self, max_byte_count: float) -> int:

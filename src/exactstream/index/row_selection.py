@@ -29,7 +29,7 @@ class RowMap:
         return row_ids
 
     def locate_subset(self, subset: tuple[float, float], rows: RowRanges) -> RowRanges:
-        """Return the stored positions of `rows`, which are the row IDs of `subset`."""
+        """Return the stored positions of `rows`, which are row IDs of `subset`."""
         return rows
 
 
@@ -77,13 +77,14 @@ class RowSelection:
     """The rows of an index that remain after a source's subset and exclusions.
 
     By default it holds all `row_count` rows of the index. `subset` has the row IDs of
-    `subset_bounds`.
+    `subset_bounds` that the build with the fingerprint `added_after` lacks.
     """
 
     row_count: int
     row_map: RowMap = IDENTITY_MAP
     subset_bounds: tuple[float, float] = WHOLE_SUBSET
     subset: RowRanges | None = None
+    added_after: str = ""
     excluded: ExcludedRows | None = None
 
     @cached_property

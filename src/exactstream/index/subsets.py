@@ -117,6 +117,13 @@ def select_subset(files: Sequence[IndexedFile], subset: tuple[float, float]) -> 
     return RowRanges.from_union([rows, RowRanges(added_ids, added_ids + 1)])
 
 
+def select_earlier_rows(files: Sequence[IndexedFile], earlier: Sequence[IndexedFile]) -> RowRanges:
+    """Return the row IDs that the build with the files `earlier` has too."""
+    row_counts = {file.file_id: file.row_count for file in earlier}
+    counts = [min(row_counts.get(file.file_id, 0), file.row_count) for file in files]
+    return RowRanges(starts := compute_file_offsets(files)[:-1], starts + counts)
+
+
 def select_chunk_rows(chunks: SubsetChunks, subset: tuple[float, float]) -> RowRanges:
     """Like `select_subset`, but without inherited values."""
     first_row_ids, lengths, rotations = chunks

@@ -91,7 +91,7 @@ def _describe_order(
     sources = {}
     for name, source in (saved | requested).items():
         weights = _select_steps(source.weight, source.weight_changes, steps)
-        values: list[object] = [source.fingerprint, source.subset, source.columns]
+        values: list[object] = [source.fingerprint, source.selection_key, source.columns]
         values += [source.has_filter, source.exclusion_key, name in saved or lane_counts[name]]
         if name in requested and any(weight for _, weight in weights):
             sources[name] = [*values, weights, source.epoch_count, source.ends_job]

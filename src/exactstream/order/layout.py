@@ -71,7 +71,7 @@ def create_layout(
     source = phase.sources[source_index]
     if corpus.selection.row_map.is_shuffled and not settings.shuffle:
         return _FileOrderLayout(corpus)
-    if source.settings.subset == WHOLE_SUBSET:
+    if source.settings.selection_key == (WHOLE_SUBSET, ""):
         return _create_pass_layout(settings, source, corpus.block_count, corpus.segment_row_counts)
     create_inner = partial(_create_pass_layout, settings, source, source.settings.block_count)
     return SubsetLayout(corpus.segment_row_counts, corpus.selection.stored_rows, create_inner)

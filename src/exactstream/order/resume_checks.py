@@ -80,6 +80,8 @@ def _check_sources(settings: JobSettings, phase: Phase) -> None:
             _check_equal(f"{prefix}corpus fingerprint", saved.fingerprint, source.fingerprint)
             remedy = "; keep it, and add a source with a disjoint subset for further rows"
             _check_equal(f"{prefix}subset", saved.subset, source.subset, remedy)
+            remedy = "; keep it, and add another source for the rows of a later build"
+            _check_equal(f"{prefix}added_after", saved.added_after, source.added_after, remedy)
 
 
 def _check_version_1(settings: JobSettings, step: int) -> None:

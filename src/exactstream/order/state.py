@@ -60,6 +60,12 @@ class SourceSettings(Struct, frozen=True):
     # Identifies the excluded rows: in a manifest all of them, and otherwise the loader's arguments.
     exclusion_key: str = ""
     has_shuffled_copy: bool = False  # A property of the index build, like `block_count`.
+    added_after: str = ""  # The fingerprint of a build whose rows the source omits.
+
+    @property
+    def selection_key(self) -> tuple[tuple[float, float], str]:
+        """With the fingerprint, it determines the rows that have positions."""
+        return self.subset, self.added_after
 
     @property
     def block_bytes(self) -> float:

@@ -3,6 +3,7 @@
 import logging
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
+from itertools import islice
 from typing import Any
 
 from msgspec import structs
@@ -163,8 +164,15 @@ def _open_source(options: LoaderOptions, source: Source, root_data: bytes | None
     return index
 
 
-def _set_subset(source: Source, index: Index, file_table: bytes | None) -> None:
-    index.set_subset(check_subset(source.subset), file_table)
+def _set_subset(source: Source, index: Index, file_tables: list[bytes | None]) -> None:
+    index.set_subset(
+        check_subset(source.subset), convert_text(source.added_after or ""), *file_tables
+    )
+    if source.added_after and not index.selection.rows.row_count:
+        raise ConfigurationError(
+            f"added_after={source.added_after!r} and subset={source.subset} select none of the "
+            f"rows of the latest build in {index.location}; index the new files first"
+        )
     if not index.selection.rows.row_count:
         raise ConfigurationError(
             f"subset={source.subset} selects none of the {index.row_count} rows of the index at "
@@ -182,13 +190,17 @@ def open_sources(
     pairs = list(zip(sources.values(), roots, strict=True))
     indexes = map_requests(lambda pair: _open_source(options, *pair), pairs, is_concurrent=True)
     opened = dict(zip(sources, indexes, strict=True))
-    limited = [(s, opened[name]) for name, s in sources.items() if tuple(s.subset) != WHOLE_SUBSET]
-    locations = [source.index_location for source, _ in limited]
-    names = [get_file_table_name(index.fingerprint) for _, index in limited]
-    tables = read_shared_roots(locations, options.storage, worker, worker_count, names)
-    map_requests(
-        lambda i: _set_subset(*limited[i], tables[i]), range(len(tables)), is_concurrent=True
-    )
+    limited = [
+        (source, opened[name])
+        for name, source in sources.items()
+        if tuple(source.subset) != WHOLE_SUBSET or source.added_after
+    ]
+    builds = [(s, key) for s, index in limited for key in (index.fingerprint, s.added_after) if key]
+    locations = [source.index_location for source, _ in builds]
+    names = [get_file_table_name(fingerprint) for _, fingerprint in builds]
+    tables = iter(read_shared_roots(locations, options.storage, worker, worker_count, names))
+    calls = [(s, index, [*islice(tables, 2 if s.added_after else 1)]) for s, index in limited]
+    map_requests(lambda arguments: _set_subset(*arguments), calls, is_concurrent=True)
     return opened
 
 
@@ -214,6 +226,7 @@ def describe_source(
         has_transform=has_transform or source.transform is not None,
         exclusion_key=exclusion_key,
         has_shuffled_copy=index.row_map.is_shuffled,
+        added_after=index.selection.added_after,
     )
 
 

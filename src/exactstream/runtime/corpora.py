@@ -1,7 +1,7 @@
 """Implements `CorpusFiles`, through which the commit log compares and restricts a job's indexes."""
 
 import logging
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cache, partial
@@ -64,6 +64,8 @@ def describe_corpora(
             corpus.find_recorded_rows,
             corpus.check_recorded_rows,
             corpus.check_equal_files,
+            corpus.check_added_rows,
+            corpus.report_later_build,
         )
     return corpora
 
@@ -94,8 +96,31 @@ class _Corpus:
                 "checkpoint location. Restore it, add that source with weight=0, or pass "
                 "Source(allow_repeated_rows=True)"
             )
-        new = self._read_files(self._get_build(source))
-        return find_shared_file(old, other.subset, new, source.subset)
+        new = self._read_files(build := self._get_build(source))
+        added_rows = build.selection.rows if source.added_after else None
+        return find_shared_file(old, other.subset, new, source.subset, added_rows)
+
+    def check_added_rows(self, source: SourceSettings, sources: Sequence[SourceSettings]) -> None:
+        location = self._latest_indexes[source.name].location
+        names = {name for name, index in self._latest_indexes.items() if index.location == location}
+        others = (s for s in sources if s.name in names and s.name != source.name and s.is_used)
+        for other in () if source.allow_repeated_rows else others:
+            if path := self.find_shared_file(source, other, lambda _: None):
+                raise ConfigurationError(
+                    f"added_after={source.added_after!r} selects rows of {path!r} that source "
+                    f"{other.name!r} may deliver too, from the build {other.fingerprint}. A source "
+                    "without a checkpoint reads the latest build, so omit this one"
+                )
+
+    def report_later_build(self, source: SourceSettings) -> None:
+        build, latest = self._get_build(source), self._latest_indexes[source.name]
+        logger.warning(
+            "source %r stays on the build %s, with %d rows in %d files. The latest build in %s has "
+            "%d rows in %d files. To train on the rows that it has added, add a source with "
+            "Source(..., added_after=%r)",
+            *(source.name, build.fingerprint, build.row_count, build.file_count, latest.location),
+            *(latest.row_count, latest.file_count, build.fingerprint),
+        )
 
     def list_edited_paths(self, source: SourceSettings) -> list[str]:
         return self._get_build(source).edited_paths

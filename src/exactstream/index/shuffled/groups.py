@@ -61,7 +61,7 @@ def find_kept_files(
             for index, file in members.items():
                 format_name, context = layout.formats[format_ids[index]]
                 kept_files[file.path] = ScannedFile.from_indexed_file(file, format_name, context)
-    for path in _divide_paths(previous, list(version_keys))[1]:
+    for path in _divide_paths(previous, files)[1]:
         kept_files.pop(path, None)
     return kept_files
 
@@ -78,16 +78,16 @@ def _list_previous_groups(
 
 
 def _divide_paths(
-    previous: PreviousBuild | None, paths: Sequence[str]
+    previous: PreviousBuild | None, files: Sequence[DataFile]
 ) -> tuple[list[list[str]], list[str]]:
     """Return the paths that remain in each previous group, and those that need a new group."""
-    path_set = set(paths)
+    path_set, deleted_paths = {f.path for f in files}, {f.path for f in files if f.is_deleted}
     groups = [
         [file.path for file in members.values() if file.path in path_set]
         for _, members in _list_previous_groups(previous)
     ]
     min_length = _MIN_KEPT_GROUP_FILE_COUNT if path_set.difference(*groups) else 1
-    groups = [group for group in groups if len(group) >= min_length]
+    groups = [g for g in groups if len(g) >= min_length or not deleted_paths.isdisjoint(g)]
     return groups, list(path_set.difference(*groups))
 
 
@@ -96,7 +96,7 @@ def _group_paths(plan: BuildPlan) -> list[list[str]]:
 
     When a build fails for a few damaged files, the other groups thus stay the same without those.
     """
-    groups, paths = _divide_paths(plan.previous_build, [file.path for file in plan.files])
+    groups, paths = _divide_paths(plan.previous_build, plan.files)
     length = _PREFERRED_GROUP_BYTES * len(plan.files) // max(1, sum(f.size for f in plan.files))
     length = max(GROUP_FILE_COUNT, min(length, MAX_GROUP_FILE_COUNT))
     count = max(1, round(len(paths) / length))

@@ -50,12 +50,25 @@ class ShuffledRowMap(RowMap):
         return positions
 
     def locate_subset(self, subset: tuple[float, float], rows: RowRanges) -> RowRanges:
-        parts = [
+        # A row's bucket depends neither on an inherited value, nor on the build that added it.
+        bucket_rows, offsets = (
+            select_chunk_rows(self._chunks_and_groups[0], subset),
+            self.file_row_offsets,
+        )
+        counts, bucket_counts = (
+            np.bincount(self.file_groups, np.diff(part.count_rows_before(offsets)))
+            for part in (rows, bucket_rows)
+        )
+        # In the other groups, locating each of `rows` is less work than removing the rest.
+        is_filled = 2 * counts > bucket_counts
+        is_omitted = ~is_filled[self.file_groups]
+        bucket_rows = bucket_rows.subtract_rows(
+            RowRanges(offsets[:-1][is_omitted], offsets[1:][is_omitted])
+        )
+        parts = [np.empty((2, 0), np.int64)] + [
             np.stack(self._get_buckets(group).select_subset(subset)) + self.group_positions[group]
-            for group in np.diff(self.group_positions).nonzero()[0].tolist()
+            for group in np.flatnonzero(is_filled).tolist()
         ]
-        # A row's bucket does not depend on an inherited value.
-        bucket_rows = select_chunk_rows(self._chunks_and_groups[0], subset)
         removed = self._locate_rows(bucket_rows.subtract_rows(rows))
         positions = RowRanges(*np.concatenate(parts, axis=1)).subtract_rows(removed)
         return RowRanges.from_union([positions, self._locate_rows(rows.subtract_rows(bucket_rows))])

@@ -1,0 +1,136 @@
+"""After `detach`, jobs, builds and takedowns work without the data files."""
+
+import json
+import random
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
+from pathlib import Path
+
+import pytest
+
+from exactstream import Loader, Source, build_index, remove_copies
+from exactstream.cli import main
+from exactstream.errors import ConfigurationError, DataError
+
+
+@pytest.fixture(autouse=True)
+def write_first_files(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    write_file("a", range(100))
+    write_file("b", range(100, 200))
+
+
+def write_file(name, keys):
+    Path("data").mkdir(exist_ok=True)
+    rows = ({"id": key, "text": f"Text {random.Random(key).randbytes(16).hex()}"} for key in keys)
+    Path("data", f"{name}.jsonl").write_text("".join(f"{json.dumps(row)}\n" for row in rows))
+
+
+def run_build(location="index", world_size=1, **options):
+    options = {"process_count": 1, "pattern": "*", "world_size": world_size} | options
+    with ThreadPoolExecutor(world_size) as executor:
+        calls = [
+            executor.submit(build_index, "data", location, rank=r, **options)
+            for r in range(world_size)
+        ]
+    return [call.result() for call in calls].pop()
+
+
+def read_keys(source="index", location=None, step_count=None):
+    with Loader(source, global_batch_size=8, checkpoint_location=location) as loader:
+        batches = list(islice(loader, step_count))
+        if location:
+            loader.save_checkpoint(after_batch=batches[-1]).result()
+    return sorted(row["id"] for batch in batches for row in batch.rows)
+
+
+@pytest.mark.parametrize("has_later_file", [False, True])
+def test_running_job_continues_without_its_originals(capsys, has_later_file):
+    fingerprint = run_build(always_copy=True).fingerprint
+    keys = read_keys(location="job", step_count=3)
+    if has_later_file:
+        write_file("c", range(200, 300))
+    assert main(["index", "data", "index", "--always-copy", "--detach"]) == 0
+    assert (f"{fingerprint}\nThe copy is verified" in capsys.readouterr().out) != has_later_file
+    shutil.rmtree("data")
+    assert sorted(keys + read_keys(location="job")) == list(range(200))
+
+
+@pytest.mark.parametrize("world_size", [1, 2])
+@pytest.mark.parametrize("key_columns", [None, ["id"]])
+def test_later_builds_keep_the_deleted_files(caplog, world_size, key_columns):
+    options = {"world_size": world_size, "key_columns": key_columns}
+    fingerprint = run_build(**options).fingerprint
+    run_build(detach=True, **options)
+    assert f"['{fingerprint}'] have no shuffled copy" in caplog.text
+    subset_keys = read_keys(Source("index", subset=(0, 0.3)))
+    for number in (2, 3):
+        shutil.rmtree("data")
+        write_file(number, range(100 * number, 100 * number + 100))
+        summary = run_build(**options)
+        assert summary.is_detached and not summary.unconfirmed_paths
+    shutil.rmtree("data")
+    Path("index").rename("moved")
+    assert read_keys("moved") == list(range(400))
+    assert [k for k in read_keys(Source("moved", subset=(0, 0.3))) if k < 200] == subset_keys
+
+
+def test_takedown_needs_no_originals(bucket):
+    run_build(bucket.url, detach=True)
+    shutil.rmtree("data")
+    assert not remove_copies(bucket.url, row_ids=[7]).original_files
+    write_file("c", range(200, 300))
+    run_build(bucket.url)
+    with pytest.raises(DataError, match="erased"):
+        read_keys(bucket.url)
+    assert set(read_keys(Source(bucket.url, excluded_row_ids=[7]))) == {*range(300)} - {7}
+    write_file("d", [7, 300])
+    with pytest.raises(DataError, match=r"d\.jsonl"):
+        run_build(bucket.url)
+
+
+@pytest.mark.parametrize("world_size", [1, 2])
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_damaged_copy_is_not_detached(is_truncated, world_size):
+    run_build(always_copy=True)
+    (path,) = Path("index").glob("copies/*/0")
+    path.write_bytes(path.read_bytes()[:-9] + bytes(0 if is_truncated else 9))
+    with pytest.raises(DataError, match=r"damaged.*Keep the originals"):
+        run_build(always_copy=True, detach=True, world_size=world_size)
+    assert run_build(always_copy=True, detach=True).is_detached
+    shutil.rmtree("data")
+    assert read_keys() == list(range(200))
+
+
+@pytest.mark.parametrize(
+    ("name", "keys", "options", "message"),
+    [
+        ("b", range(100, 210), {}, r"changed or unselected files \['b\.jsonl'\].*'a\.jsonl'"),
+        ("c", [200], {"exclude": "b.jsonl"}, r"changed or unselected files \['b\.jsonl'\]"),
+        ("renamed", range(100), {}, r"'renamed\.jsonl' repeats rows of 'a\.jsonl'"),
+        ("resharded", range(99, 0, -1), {}, r"'resharded\.jsonl' repeats rows of files"),
+        ("c", [200], {"columns": ["id"]}, "cannot be copied with"),
+        ("c", [200], {"prefer_in_place": True}, "not possible in a detached index"),
+    ],
+)
+def test_build_that_would_lose_or_repeat_rows_is_refused(monkeypatch, name, keys, options, message):
+    monkeypatch.setattr("exactstream.index.origin_search._MIN_BULK_COPY_ROW_COUNT", 50)
+    run_build(detach=True)
+    Path("data/a.jsonl").unlink()
+    write_file(name, keys)
+    with pytest.raises((ConfigurationError, DataError), match=message):
+        run_build(**options)
+    assert read_keys() == list(range(200))
+
+
+@pytest.mark.parametrize("pattern", ["copies/*/0.blocks", "keys/*"])
+def test_lost_objects_of_deleted_files_are_named(pattern):
+    run_build(detach=True)
+    shutil.rmtree("data")
+    for path in Path("index").glob(pattern):
+        path.unlink()
+    write_file("c", [200])
+    with pytest.raises(DataError, match=r"restore .*all originals"):
+        run_build()
+    assert read_keys() == list(range(200))
