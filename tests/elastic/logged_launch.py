@@ -38,9 +38,9 @@ def create_static_log(store, job=JOB):
 class LoggedCoordinator:
     """Has read its launch. `log` has the rest of the epoch, as if owners had reported it."""
 
-    def __init__(self, store, launch_id="a", job=JOB, retained_count=None):
+    def __init__(self, store, launch_id="a", job=JOB, retained_count=None, requested_id=None):
         writer_id = Launch(launch_id, "").create_writer_id()
-        settings = RunLogSettings(job, 1, writer_id, time.time(), None, retained_count)
+        settings = RunLogSettings(job, 1, writer_id, time.time(), requested_id, retained_count)
         self.group_log = GroupLog(store, settings)
         self.point = self.group_log.read_launch()
         self.lineage = self.point.lineage

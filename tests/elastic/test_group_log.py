@@ -261,3 +261,37 @@ def test_launch_whose_step_log_is_lost_continues_in_one_new_lineage(store):
     assert lineage_ids == {entry.lineage_id} != {leader.lineage.lineage_id}
     assert entry.bad_row_count == len(leader.log.list_bad_rows(0, 48))
     assert standby.start_group(6, run_number)
+
+
+@pytest.mark.parametrize("launch_id", ["a", "b"])
+def test_loaded_state_starts_a_newer_launch_from_its_checkpoint(store, launch_id):
+    leader, _, run_number = start_launch(store)
+    requested_id = list_checkpoints(store.location)[0].checkpoint_id
+    newer = LoggedCoordinator(store, launch_id, requested_id=requested_id)
+    newer_number = newer.start_group(2)
+    assert read_last_record(store).latest.checkpoint_id == requested_id
+    with pytest.raises(RunSupersededError):
+        leader.start_group(4, run_number)
+    assert newer.save_checkpoint(6).entry.parent_id == requested_id
+    assert LoggedCoordinator(store, launch_id).start_group(6, newer_number)
+
+
+@pytest.mark.parametrize("has_survivor", [False, True])
+def test_group_of_a_live_launch_ignores_a_loaded_state(store, has_survivor):
+    leader, _, run_number = start_launch(store)
+    other = LoggedCoordinator(store, requested_id=list_checkpoints(store.location)[0].checkpoint_id)
+    arguments = (2, run_number) if has_survivor else (5,)
+    with pytest.raises(GroupError, match="loaded state"):
+        other.start_group(*arguments)
+    assert other.group_log.read_launch().entry.step == 4
+    other.start_group(*arguments)
+    assert read_last_record(store).latest.step == 4
+    assert leader.start_group(5, run_number)
+
+
+def test_loaded_state_cannot_undo_a_rollback(store):
+    start_launch(store)
+    target, discarded = list_checkpoints(store.location)
+    roll_back_to_checkpoint(store.location, target.checkpoint_id)
+    with pytest.raises(RolledBackError, match="loaded state of step 4"):
+        LoggedCoordinator(store, "b", requested_id=discarded.checkpoint_id).start_group(4)

@@ -71,6 +71,7 @@ class LogUser:
         self.store = store
         self._run = run
         self._last: LogRecord | None = None  # The record that the next start record follows.
+        self._requested_id = run.requested_checkpoint_id
         self._reader = ResumeReader(
             store, run.settings, run.corpora, run.requested_checkpoint_id is not None
         )
@@ -134,7 +135,11 @@ class LogUser:
         self._last = record
 
     def _select_entry(self) -> CheckpointEntry | None:
-        return self._last.latest if self._last else None
+        if (requested_id := self._requested_id) is None:
+            return self._last.latest if self._last else None
+        if requested_id == NO_CHECKPOINT:
+            return None
+        return read_entry(self.store, self._last, requested_id)
 
     def _load_resume_point(self, *, is_starting: bool) -> ResumePoint:
         expired_count = 0
@@ -272,9 +277,4 @@ class RunLog(LogUser):
 
     def _select_entry(self) -> CheckpointEntry | None:
         self._check_predecessor(self._last)
-        requested_id = self._run.requested_checkpoint_id
-        if requested_id is None:
-            return super()._select_entry()
-        if requested_id == NO_CHECKPOINT:
-            return None
-        return read_entry(self.store, self._last, requested_id)
+        return super()._select_entry()

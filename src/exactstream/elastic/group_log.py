@@ -29,7 +29,8 @@ from exactstream.checkpoint.records import (
     StartRecord,
 )
 from exactstream.checkpoint.resumption import ResumePoint
-from exactstream.checkpoint.run_log import LogUser, RunLogSettings
+from exactstream.checkpoint.rollback_guard import check_rollback_holds
+from exactstream.checkpoint.run_log import NO_CHECKPOINT, LogUser, RunLogSettings
 from exactstream.elastic.launch import create_group_writer_id, parse_launch_id
 from exactstream.elastic.launch_fence import LaunchFence
 from exactstream.errors import (
@@ -59,11 +60,16 @@ class LoggedCheckpoint(NamedTuple):
     chunks: list[BadRowChunk]
 
 
+def _find_first_step(entry: CheckpointEntry | None) -> int:
+    return find_unskipped_step(entry.skipped_steps, entry.step) if entry else 0
+
+
 class GroupLog(LogUser):
     """Each coordinator has one. Its methods must be called one at a time, first `read_launch`.
 
     They raise `RolledBackError` or `RunSupersededError` once the launch has ended. Workers that
-    restart with the same launch ID and another lineage count as a newer launch.
+    restart with the same launch ID and another lineage count as a newer launch. So do those that
+    join at `requested_checkpoint_id` without a survivor. Any other group ignores that setting.
 
     Attributes:
         job: The settings as the order uses them, which are equal at any world size.
@@ -88,7 +94,7 @@ class GroupLog(LogUser):
         self._listed_error_types: set[str] = set()
 
     def read_launch(self) -> ResumePoint:
-        """Return the point of the latest checkpoint, in the lineage of the launch's groups."""
+        """Return the point of the checkpoint to resume, in the lineage of the launch's groups."""
         last = self._read_last_record()
         launch_id = parse_launch_id(self._run.writer_id)
         self._fence = LaunchFence(self.store, launch_id, self._run.launch_time, last)
@@ -115,7 +121,8 @@ class GroupLog(LogUser):
     def check_survivors(self, last_run_number: int) -> None:
         """Raise if the launch of the group with that run number has ended."""
         self._find_log_end()
-        self._check_join(0, True, last_run_number)
+        if self._requested_id is None:
+            self._check_join(0, True, last_run_number)
 
     def start_group(
         self,
@@ -140,6 +147,7 @@ class GroupLog(LogUser):
             self._find_log_end()
         has_conflicted = False
         while True:
+            self._check_request(step, has_survivor)
             self._refresh_point()
             self._check_join(step, has_survivor, last_run_number)
             record = self._create_group_record(world_size, step, item_number)
@@ -152,7 +160,7 @@ class GroupLog(LogUser):
             has_conflicted = True
         previous = self._fence.start
         is_continuation = previous is not None and previous.number == self._run_number
-        self._launch_run_number = self._launch_run_number or record.number
+        self._launch_run_number, self._requested_id = self._launch_run_number or record.number, None
         self._advance_to_record(record)
         self._run_number = record.number
         self._writer = CheckpointWriter(self.store, record, world_size, [], self._segment_summary)
@@ -194,6 +202,9 @@ class GroupLog(LogUser):
             self.delete_row_caches()
 
     def _read_point(self) -> ResumePoint:
+        latest = self._last and self._last.latest
+        if self._requested_id == (latest.checkpoint_id if latest else NO_CHECKPOINT):
+            self._requested_id = None
         point = self._load_resume_point(is_starting=False)
         self.job = apply_targets(self._reader.changes[-1].settings)
         self._entry, self.unsampled_names = point.entry, point.unsampled_names
@@ -206,12 +217,9 @@ class GroupLog(LogUser):
             (group and group.lineage_id == lineage.branch_id) or not lineage.find_launch_log()
         ):
             lineage = lineage.start_lineage()
-        self._lineage, self._lineage_id, self._point_record = (
-            lineage,
-            lineage.lineage_id,
-            self._last,
-        )
-        if group and group.lineage_id == lineage.lineage_id:
+        self._lineage, self._lineage_id = lineage, lineage.lineage_id
+        self._point_record = self._last
+        if group and group.lineage_id == lineage.lineage_id and self._requested_id is None:
             self._launch_run_number = group.launch_run_number
         return point._replace(lineage=lineage)
 
@@ -219,6 +227,15 @@ class GroupLog(LogUser):
         last = read_log_end(self.store, self._last)
         if last and last.number >= self._next_number:
             self._advance_to_record(last)
+
+    def _check_request(self, step: int, has_survivor: bool) -> None:
+        """A worker that joins a live launch may have loaded an earlier model first."""
+        if self._requested_id is None:
+            return
+        if self._fence.start and (has_survivor or step > _find_first_step(self._entry)):
+            self._requested_id = None
+            raise GroupError("the group continues the launch, and not the loaded state")
+        check_rollback_holds(self.store, self._last, self._entry)
 
     def _refresh_point(self) -> None:
         """Until the launch has started, another run can change the checkpoint to resume."""
@@ -240,6 +257,10 @@ class GroupLog(LogUser):
             self._is_summary_current &= record.latest == (self._last and self._last.latest)
         self._last = record
 
+    def _get_latest(self) -> CheckpointEntry | None:
+        """Return the `latest` of the next start record."""
+        return self._last.latest if self._launch_run_number and self._last else self._entry
+
     def _check_join(self, step: int, has_survivor: bool, last_run_number: int) -> None:
         if last_run_number >= self._next_number:
             raise create_location_error(self.store, last_run_number)
@@ -247,7 +268,7 @@ class GroupLog(LogUser):
             if self._fence.start:
                 raise self._fence.create_error(self._fence.start)
             raise create_location_error(self.store, last_run_number)
-        if has_survivor or not (self._last and (latest := self._last.latest)):
+        if has_survivor or (latest := self._get_latest()) is None:
             return
         name = f"checkpoint {latest.checkpoint_id}"
         if step < latest.step:
@@ -255,8 +276,7 @@ class GroupLog(LogUser):
                 f"a group without a survivor joins at step={step}, but the latest is {name} at "
                 f"step {latest.step}. Load the model of Loader.resumed_checkpoint, or roll back"
             )
-        first_step = find_unskipped_step(latest.skipped_steps, latest.step)
-        if isinstance(self._last, RollbackRecord) and step > first_step:
+        if isinstance(self._last, RollbackRecord) and step > _find_first_step(latest):
             raise RolledBackError(
                 f"the job was rolled back to {name}, and step={step} would undo that. Load the "
                 f"model checkpoint that was saved at loader step {latest.step}"
@@ -266,7 +286,7 @@ class GroupLog(LogUser):
         self, world_size: int, step: int, item_number: int | None
     ) -> StartRecord:
         self._attempt_count += 1
-        latest = self._last.latest if self._launch_run_number and self._last else self._entry
+        latest = self._get_latest()
         resumed, settings = latest, apply_world_size(self.job, world_size)
         if self.job.is_elastic:
             resumed, settings = self._continue_batch_sizes(latest, settings, step, item_number)

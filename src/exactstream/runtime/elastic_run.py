@@ -116,6 +116,7 @@ class ElasticRun(BaseRun):
                 group.stop_participant.is_requested = True
             self.call_with_time(self._session.join_group, group.membership)
             group.wait_for_start()
+            self.requested_checkpoint_id = None  # Its later coordinators continue this launch.
         except BaseException as error:
             if not group.error:
                 group.error = GroupError(f"{type(error).__name__} interrupted join_group")
