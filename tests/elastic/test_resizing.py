@@ -1,11 +1,376 @@
 """Changes of the group, with loaders in threads. Every batch is compared with a static job's."""
 
+import json
 
-def test_groups_grow_and_shrink(create_job):
-    job = create_job()
+import pytest
+
+from exactstream import (
+    BalanceOptions,
+    ElasticBatchSize,
+    Loader,
+    PackedCollator,
+    Source,
+    iterate_bad_rows,
+    roll_back_to_checkpoint,
+)
+from exactstream.errors import (
+    CheckpointError,
+    ConfigurationError,
+    GroupError,
+    RolledBackError,
+    RunSupersededError,
+    TransformError,
+)
+from tests.support.balanced_jobs import (
+    IN_TRAINER,
+    PACKING,
+    get_row_length,
+    read_reference_steps,
+    tokenize_row,
+)
+from tests.support.elastic_jobs import describe_batch
+
+PACKED = {"packing": PACKING, "transform": tokenize_row, "options": IN_TRAINER}
+VARIANTS = {
+    "epochs": {"epoch_count": 2.5, "global_batch_size": 50},
+    "drop_last": {"epoch_count": 2, "global_batch_size": 50, "drop_last": True},
+    "ramp": {"global_batch_size": {0: 2, 5: 40}, "split_count": 2},
+    "costs": {"balance": BalanceOptions(row_cost=get_row_length, unit="row"), "collate": len},
+    "fragments": PACKED
+    | {
+        "balance": BalanceOptions(unit="fragment"),
+        "collate": PackedCollator(shift_labels=True),
+    },
+}
+
+
+def get_errors(futures):
+    return [type(future.exception()) for future in futures]
+
+
+def resize_and_finish(job):
+    """Grow, repeat an aborted step, lose the coordinator's worker, rewind, and end the data."""
     workers = job.start_workers(3)
-    for members in (workers[:2], workers, workers[1:]):
-        job.join_group(members)
-        job.train(5)
-        assert {checkpoint.step for checkpoint in job.call_members("save")} == {job.step}
+    job.join_group(workers[:2])
+    job.train(4)
+    job.join_group(workers)
+    job.train(3)
+    job.join_group(workers[::-1], job.step - 1)
+    job.train(3)
+    assert {checkpoint.step for checkpoint in job.call_members("save")} == {job.step}
+    job.train(2)
+    workers[0].loader.close()
+    job.join_group(workers[1:])
+    job.train(4)
+    job.join_group(workers[1:], 2)
     job.train()
+    return job.call_members("save")[0]
+
+
+@pytest.mark.parametrize("name", VARIANTS)
+def test_batches_equal_those_of_a_static_job(create_job, name):
+    job = create_job(**VARIANTS[name])
+    checkpoint = resize_and_finish(job)
+    job.close()
+    with Loader(**job.arguments) as loader:
+        assert loader.resumed_checkpoint == checkpoint
+        assert list(loader) == []
+
+
+def test_mixture_with_changing_weights(create_job, index_location):
+    sources = {
+        "web": Source(index_location, weight={0: 3, 6: 1}, ends_job=True),
+        "code": Source(index_location, subset=(0, 0.1), epoch_count=None),
+    }
+    resize_and_finish(create_job(index_location=sources, global_batch_size=8, **PACKED))
+
+
+def test_replicas_get_equal_batches(create_job):
+    job = create_job(replica_count=2)
+    first, second = (job.start_workers(2, replica_index=index) for index in range(2))
+    job.join_group(first + second)
+    job.train(5)
+    job.join_group([first[1], second[0]])
+    job.train()
+    assert job.call_members("save")[1].step == job.step
+
+
+def test_elastic_batch_size_delivers_every_row_once(create_job):
+    job = create_job(global_batch_size=ElasticBatchSize(16, multiple_of=2))
+    workers, row_ids = job.start_workers(3), []
+    for world_size, batch_size in ((3, 18), (2, 16), (3, 18)):
+        job.position = json.loads(json.dumps(job.position))
+        job.join_group(workers[:world_size])
+        assert workers[0].loader.global_batch_size == batch_size
+        for _ in range(4):
+            batches = job.take_step()
+            assert {len(batch["row_ids"]) for batch in batches} == {batch_size // world_size}
+            row_ids += [row_id for batch in batches for row_id in batch["row_ids"]]
+        step = job.step
+        job.take_step()  # The trainer aborts it.
+        job.step, job.position = step, job.positions[step]
+    assert get_errors(job.start_joins(workers, position=None)) == [ConfigurationError] * 3
+    job.join_group(workers[1:])
+    for worker in workers:
+        worker.batch = None
+    job.call_members("save")
+    job.close()
+    with Loader(**job.arguments) as loader:
+        row_ids += [row_id for batch in loader for row_id in batch.row_ids]
+    assert sorted(row_ids) == [row_id for row_id in range(600) if row_id % 50]
+
+
+def test_static_job_resumes_from_a_checkpoint_after_a_rewind(create_job):
+    job = create_job()
+    workers = job.start_workers(2)
+    job.join_group(workers)
+    job.train(20)
+    job.call_members("save")
+    job.join_group(workers[:1], 10)
+    job.train(15)
+    job.call_members("save")
+    job.close()
+    with Loader(**job.arguments) as loader:
+        batches = list(loader)
+        loader.save_checkpoint(after_batch=batches[-1])
+    expected = read_reference_steps(job.arguments)[25:]
+    assert list(map(describe_batch, batches)) == list(map(describe_batch, expected))
+    bad_rows = iterate_bad_rows(job.arguments["checkpoint_location"])
+    assert sorted(row.row_id for row in bad_rows) == list(range(0, 600, 50))
+
+
+def test_group_joins_far_ahead_and_again_after_the_end(create_job):
+    job = create_job(epoch_count=3, global_batch_size=8)
+    workers = job.start_workers(2)
+    job.join_group(workers, 200)
+    job.train()
+    job.join_group(workers)
+    job.train()
+    job.join_group(workers[:1], job.step - 3)
+    assert len(list(workers[0].loader)) == 3
+    job.join_group(workers[:1])
+    assert len(list(workers[0].loader)) == 3
+
+
+def test_incomplete_and_inconsistent_groups_raise_recoverable_errors(create_job):
+    job = create_job()
+    workers = job.start_workers(2)
+    job.join_group(workers)
+    job.train(2)
+    (future,) = job.start_joins([workers[0], None], timeout_seconds=1)
+    assert "rank 1" in str(future.exception())
+    with pytest.raises(GroupError):
+        next(workers[0].loader)
+    assert (
+        get_errors(job.start_joins(workers, world_size=1, position=None, group_id=""))
+        == [ConfigurationError] * 2
+    )
+    futures = job.start_calls("join_group", workers, group_id="a", rank=0, world_size=2, step=2)
+    assert all("two workers have rank=0" in str(future.exception()) for future in futures)
+    job.join_group(workers)
+    job.train()
+
+
+def test_worker_with_other_arguments_does_not_end_the_survivors(create_job):
+    job = create_job()
+    workers = job.start_workers(2)
+    job.join_group(workers)
+    job.train(2)
+    futures = job.start_joins([*job.start_workers(1, seed=1), *workers])
+    assert get_errors(futures) == [ConfigurationError, GroupError, GroupError]
+    assert "seed" in str(futures[0].exception())
+    job.join_group(workers)
+    job.train()
+
+
+def test_newer_group_of_the_launch_replaces_the_older(create_job):
+    job = create_job(epoch_count=None)
+    old, new = job.start_workers(2)
+    job.join_group([old])
+    expected = job.take_step()
+    job.join_group([new], 0)
+    with pytest.raises(GroupError):
+        list(old.loader)
+    with pytest.raises(CheckpointError):
+        old.save()
+    job.join_group([old], 0)
+    assert job.take_step() == expected
+
+
+def test_new_launch_joins_at_or_after_the_resumed_checkpoint(create_job):
+    job = create_job()
+    job.join_group(job.start_workers(2))
+    job.train(6)
+    checkpoint, _ = job.call_members("save")
+    job.train(3)
+    job.close()
+    workers = job.start_workers(3)
+    assert [worker.loader.resumed_checkpoint for worker in workers] == [checkpoint] * 3
+    assert get_errors(job.start_joins(workers, 0)) == [ConfigurationError] * 3
+    job.join_group(workers, 9)
+    job.train()
+
+
+@pytest.mark.xfail(strict=True, reason="GroupLog ignores requested_checkpoint_id")
+def test_loaded_state_selects_the_checkpoint_of_a_new_launch(create_job):
+    job = create_job()
+    job.join_group(workers := job.start_workers(1))
+    states = []
+    for _ in range(2):
+        job.train(3)
+        states.append(workers[0].loader.state_dict(after_batch=workers[0].batch))
+    job.close()
+    workers = job.start_workers(2)
+    for worker in workers:
+        worker.loader.load_state_dict(states[0])
+        assert worker.loader.resumed_checkpoint.step == 3
+    job.join_group(workers, 3)
+    job.train()
+    assert job.call_members("save")[0].parent_id == states[0]["checkpoint_id"]
+    with pytest.raises(ConfigurationError, match="before the first join_group"):
+        workers[0].loader.load_state_dict(states[1])
+
+
+@pytest.mark.parametrize("error_type", [RolledBackError, RunSupersededError])
+def test_survivors_cannot_undo_a_rollback_or_a_newer_launch(create_job, error_type):
+    job = create_job()
+    job.join_group(workers := job.start_workers(2))
+    job.train(3)
+    checkpoint, _ = job.call_members("save")
+    job.train(3)
+    job.call_members("save")
+    if error_type is RolledBackError:
+        roll_back_to_checkpoint(job.arguments["checkpoint_location"], checkpoint.checkpoint_id)
+    else:
+        with Loader(**job.arguments, supersede=True) as loader:
+            next(loader)
+    for members in (workers, workers[::-1]):
+        assert get_errors(job.start_joins(members)) == [error_type] * 2
+
+
+@pytest.mark.xfail(strict=True, reason="skips do not read the step log yet")
+def test_skipped_steps_are_not_delivered(create_job):
+    job = create_job()
+    job.join_group(job.start_workers(2))
+    job.train(3)
+    checkpoint, _ = job.call_members("save")
+    job.train(12)
+    job.call_members("save")
+    job.close()
+    location = job.arguments["checkpoint_location"]
+    roll_back_to_checkpoint(location, checkpoint.checkpoint_id, skip_steps=range(5, 12))
+    job.join_group(workers := job.start_workers(2), 3)
+    job.train(2)
+    job.join_group(workers[::-1])
+    job.step = 12
+    job.train()
+
+
+def test_stop_request_outlasts_a_change(create_job):
+    job = create_job()
+    job.join_group(workers := job.start_workers(3))
+    job.train(2)
+    assert not any(worker.loader.should_stop(worker.batch) for worker in workers)
+    workers[1].loader.request_stop()
+    job.join_group(workers[:2])
+    job.train(1)
+    assert [worker.loader.should_stop(worker.batch) for worker in workers[1::-1]] == [True] * 2
+
+
+def fail_on_row_7(row):
+    if row["id"] == 7:
+        raise NotImplementedError("row 7")
+    return row
+
+
+def test_transform_error_reaches_every_member(create_job):
+    job = create_job(transform=fail_on_row_7, options=IN_TRAINER)
+    job.join_group(workers := job.start_workers(2))
+    for worker in workers:
+        with pytest.raises(TransformError, match="row 7"):
+            list(worker.loader)
+
+
+class Opaque:
+    def __init__(self, row):
+        self.row = row
+
+    def __repr__(self):
+        return repr(self.row)
+
+
+def test_worker_without_splits_transforms_unencodable_rows_again(create_job):
+    job = create_job(transform=Opaque, options=IN_TRAINER, split_count=1, global_batch_size=64)
+    job.join_group(job.start_workers(2))
+    job.train()
+
+
+def test_repeated_step_has_none_of_the_trainers_changes(create_job):
+    job = create_job()
+    job.join_group(workers := job.start_workers(1))
+    job.train(1)
+    for row in workers[0].batch.rows:
+        row.clear()
+    job.join_group(workers, 0)
+    job.train(1)
+
+
+def test_properties_follow_the_group(create_job):
+    job = create_job()
+    loader = (workers := job.start_workers(2))[0].loader
+    for name in ("rank", "world_size", "split_count", "run_number"):
+        with pytest.raises(GroupError, match="join_group"):
+            getattr(loader, name)
+    with pytest.raises(GroupError, match="join_group"):
+        next(loader)
+    assert (loader.resumed_checkpoint, loader.global_batch_size) == (None, 16)
+    job.join_group(workers[:1])
+    job.train(2)
+    run_number = loader.run_number
+    job.join_group(workers[::-1])
+    job.train(3)
+    assert (loader.rank, loader.world_size) == (1, 2)
+    assert loader.run_number == workers[1].loader.run_number > run_number
+    metrics = loader.get_metrics()
+    assert (metrics.step, metrics.row_count) == (5, 2 * 16 + 3 * 8)
+    assert workers[1].loader.get_metrics().received_byte_count > 0
+    loader.close()
+    with pytest.raises(ConfigurationError, match="closed"):
+        loader.join_group(group_id="closed", rank=0, world_size=1, step=0)
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [{"rank": 0}, {"world_size": 2}, {"read_only": True}, {"checkpoint_location": None}],
+)
+def test_invalid_loader_arguments_are_refused(create_job, arguments):
+    with pytest.raises(ConfigurationError, match=f"elastic=True.*{next(iter(arguments))}"):
+        create_job().start_workers(1, **arguments)
+
+
+def test_invalid_join_leaves_the_group_unchanged(create_job):
+    job = create_job()
+    job.join_group(workers := job.start_workers(1))
+    job.train(1)
+    valid = {"group_id": "a", "rank": 0, "world_size": 1, "step": 1}
+    invalid_values = {
+        "group_id": [None, 1.5, True, "", "a" * 2000],
+        "rank": [1, -1, None],
+        "world_size": [0, "2"],
+        "step": [-1, 2**70, 0.5],
+        "position": [3, {}, job.position | {"step": 2}, job.position | {"item_number": -1}],
+        "timeout_seconds": [0, None, float("nan")],
+    }
+    for name, values in invalid_values.items():
+        for value in values:
+            with pytest.raises(ConfigurationError, match=name):
+                workers[0].loader.join_group(**valid | {name: value})
+    job.train(1)
+
+
+def test_static_loader_names_the_option(index_location):
+    with Loader(index_location, global_batch_size=4) as loader:
+        with pytest.raises(ConfigurationError, match="elastic=True"):
+            loader.join_group(group_id=0, rank=0, world_size=1, step=0)
+        with pytest.raises(ConfigurationError, match="elastic=True"):
+            loader.announce_departure()

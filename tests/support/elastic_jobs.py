@@ -21,7 +21,8 @@ def describe_batch(batch):
         "is_last_in_epoch",
     )
     values = {name: getattr(batch, name) for name in names}
-    return values | {"rows": repr(batch.rows), "collated": repr(batch.collated)}
+    rows = repr(batch.rows).replace("_SequenceView", "PackedSequence")  # A subclass for speed.
+    return values | {"rows": rows, "collated": repr(batch.collated)}
 
 
 def read_static_steps(world_size, arguments, checkpoint_location):
@@ -176,7 +177,10 @@ class ElasticJob:
         expected = [b for step, b in self._static_steps[world_size].items() if step >= self.step]
         assert len(expected) >= (step_count or 0)
         for batches in expected[:step_count]:
-            assert self.take_step() == batches * self.arguments.get("replica_count", 1)
+            replicated = batches * self.arguments.get("replica_count", 1)
+            for actual, batch in zip(self.take_step(), replicated, strict=True):
+                differences = {k: (actual[k], batch[k]) for k in batch if actual[k] != batch[k]}
+                assert not differences, f"step {batch['step']} (elastic, static): {differences}"
         assert step_count is not None or self.take_step() is None
 
     def close(self):
