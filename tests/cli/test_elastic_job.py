@@ -109,7 +109,7 @@ def test_demo():
     result = run_command("demo", "--json", "--elastic-batch-size")
     assert result.returncode == 0, result.stderr
     runs = json.loads(result.stdout)["runs"]
-    assert [run["global_batch_size"] for run in runs] == [256, 258, 256]
+    assert [run["global_batch_size"] for run in runs] == [256, 258, 256, 258, 256]
 
 
 def test_plan_has_the_size_of_each_worker_count(tmp_path, cli):

@@ -50,7 +50,7 @@ def test_demo(tmp_path):
     assert result.returncode == 0, result.stderr
     report = json.loads(result.stdout)
     runs = [(run["world_size"], run["start_step"], run["stop_step"]) for run in report["runs"]]
-    assert runs == [(16, 0, 38), (6, 30, 70), (16, 60, 117)]
+    assert runs == [(16, 0, 38), (6, 30, 70), (16, 60, 86), (6, 85, 106), (16, 105, 117)]
     assert report["runs"][0]["outcome"] == "16 killed"
     (refusal,) = report["runs"][1]["checkpoint_refusals"]
     assert "step 70" in refusal and "rank 4 " in refusal
@@ -58,7 +58,7 @@ def test_demo(tmp_path):
         29_940,
         60,
     )
-    assert (report["replayed_step_count"], report["omitted_checks"]) == (8 + 11, [])
+    assert (report["replayed_step_count"], report["omitted_checks"]) == (8 + 11 + 2, [])
 
 
 def test_demo_does_not_overwrite_files(tmp_path):

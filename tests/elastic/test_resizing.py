@@ -1,6 +1,7 @@
 """Changes of the group, with loaders in threads. Every batch is compared with a static job's."""
 
 import json
+from concurrent.futures import Future
 
 import pytest
 
@@ -11,6 +12,7 @@ from exactstream import (
     PackedCollator,
     Source,
     iterate_bad_rows,
+    list_checkpoints,
     roll_back_to_checkpoint,
 )
 from exactstream.errors import (
@@ -195,6 +197,32 @@ def test_newer_group_of_the_launch_replaces_the_older(create_job):
         old.save()
     job.join_group([old], 0)
     assert job.take_step() == expected
+
+
+def test_refusals_at_changes_do_not_count_as_failures(create_job):
+    job = create_job()
+    workers = job.start_workers(2)
+    job.join_group(workers)
+    loader, futures = workers[0].loader, []
+    for _ in range(4):
+        job.train(1)
+        futures.append(loader.save_checkpoint(after_batch=workers[0].batch))
+    futures.append(loader.save_checkpoint(after_batch=workers[0].batch, commit_after=Future()))
+    job.join_group(workers)
+    futures += [loader.save_checkpoint(after_batch=workers[0].batch) for _ in range(3)]
+    assert all(isinstance(future.exception(), CheckpointError) for future in futures)
+    assert list_checkpoints(job.arguments["checkpoint_location"]) == []
+    job.train(1)
+    assert job.call_members("save")[0].step == 5
+    failure = Future()
+    failure.set_exception(OSError("no model"))
+    for _ in range(3):
+        for future in [
+            w.loader.save_checkpoint(after_batch=w.batch, commit_after=failure) for w in workers
+        ]:
+            assert "no model" in str(future.exception())
+    with pytest.raises(CheckpointError, match="3 checkpoints in a row"):
+        next(loader)
 
 
 def test_new_launch_joins_at_or_after_the_resumed_checkpoint(create_job):

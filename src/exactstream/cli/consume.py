@@ -29,6 +29,7 @@ from exactstream.cli.source_arguments import (
     describe_sources,
     identify_compiled_list,
 )
+from exactstream.errors import ConfigurationError
 from exactstream.importing import import_optional_transform
 from exactstream.options import PackingOptions, create_balance_settings
 from exactstream.testing.events import LoggedSettings, describe_batch_sizes
@@ -43,9 +44,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add(
         "--barrier",
         dest="barrier_address",
-        type=_parse_address,
+        type=parse_address,
         metavar="HOST:PORT",
-        help="run in lock-step; rank 0 listens at this address",
+        help="run in lock-step; rank 0 listens at this address, or with --elastic a `run`",
     )
 
 
@@ -66,6 +67,10 @@ def add_worker_arguments(parser: argparse.ArgumentParser) -> None:
     add("--no-final-checkpoint", action="store_true", help="do not save after the last step")
     add("--no-digests", action="store_true", help="do not log a checksum of each row")
     add_seconds_option(group, "--barrier-timeout", 300.0, dest="barrier_timeout_seconds")
+    add("--elastic", action="store_true", help="resize in place when workers come and go")
+    add_seconds_option(
+        group, "--group-timeout", 20.0, "for a missing member", dest="group_timeout_seconds"
+    )
     add(
         "--inject-fault",
         type=_parse_fault,
@@ -79,7 +84,7 @@ def add_worker_arguments(parser: argparse.ArgumentParser) -> None:
     add_loader_arguments(parser)
 
 
-def _parse_address(text: str) -> tuple[str, int]:
+def parse_address(text: str) -> tuple[str, int]:
     host, _, port = text.rpartition(":")
     if not host or not port.isdecimal() or not 0 < int(port) < 65536:
         raise argparse.ArgumentTypeError(f"expected HOST:PORT, got {text!r}")
@@ -102,7 +107,10 @@ def _parse_fault(text: str) -> Fault:
 def run_command(arguments: argparse.Namespace) -> int:
     # `run` shares this module's arguments, and starts its workers without importing the loader.
     from exactstream.testing.consumer import ConsumerOptions, run_consumer
+    from exactstream.testing.elastic_consumer import run_elastic_consumer
 
+    if arguments.elastic and not arguments.barrier_address:
+        raise ConfigurationError("--elastic needs the --barrier address of a `run --elastic`")
     handler = logging.StreamHandler()
     handler.setFormatter(_EscapingFormatter("%(levelname)s %(name)s[%(process)d]: %(message)s"))
     logging.basicConfig(level=arguments.log_level.upper(), handlers=[handler])
@@ -114,7 +122,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         with_digests=not arguments.no_digests,
         faults=arguments.inject_fault,
     )
-    run_consumer(partial(_create_loader, arguments), _create_logged_settings(arguments), options)
+    run_worker = run_elastic_consumer if arguments.elastic else run_consumer
+    run_worker(partial(_create_loader, arguments), _create_logged_settings(arguments), options)
     return 0
 
 
@@ -146,6 +155,7 @@ def _create_loader(arguments: argparse.Namespace) -> "exactstream.Loader":
         supersede=arguments.supersede,
         packing=PackingOptions(length, arguments.separator_token_id) if length else None,
         balance=create_balance_options(arguments),
+        elastic=arguments.elastic,
         options=create_loader_options(arguments),
     )
 

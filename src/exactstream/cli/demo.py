@@ -18,13 +18,15 @@ from exactstream.cli.output import add_json_option, print_line, print_result
 from exactstream.cli.verify import print_report
 from exactstream.errors import ConfigurationError, ExactStreamError
 from exactstream.order.state import DEFAULT_SOURCE_NAME
-from exactstream.testing.launcher import WorkerGroup
+from exactstream.testing.launcher import ElasticWorkerGroup, WorkerGroup
+from exactstream.testing.quorum import Resize
 from exactstream.testing.verification.expected_rows import DataFiles
 from exactstream.testing.verification.report import VerificationReport
 from exactstream.testing.verification.verifier import VerificationOptions, verify_logs
 
 _TRANSFORM = f"{tokenize_row.__module__}:{tokenize_row.__name__}"
 _GRACE_PERIOD_SECONDS = 10.0
+_VOTE_SECONDS = 60.0
 
 
 class _Launch(NamedTuple):
@@ -32,6 +34,7 @@ class _Launch(NamedTuple):
     description: str
     fault_arguments: tuple[str, ...] = ()
     killed_ranks: Sequence[int] = ()
+    resizes: Sequence[Resize] = ()  # If set, the launch is elastic.
 
 
 _LAUNCHES = (
@@ -47,7 +50,11 @@ _LAUNCHES = (
         ("--inject-fault=kill:mid-checkpoint:70:4", "--checkpoint-timeout=3"),
         [4],
     ),
-    _Launch(16, "they finish the epoch"),
+    _Launch(
+        16,
+        "with elastic=True, 10 are killed in step 85, and 10 join the survivors in step 105",
+        resizes=(Resize(85, 6, 85), Resize(105, 16, 105)),
+    ),
 )
 
 
@@ -108,10 +115,15 @@ def _run_launch(directory: Path, launch: _Launch, is_elastic: bool) -> None:
         *launch.fault_arguments,
     ]
     with tempfile.TemporaryFile() as output:
-        with WorkerGroup(worker_arguments, launch.world_size, output=output) as group:
+        size, resizes = launch.world_size, list(launch.resizes)
+        with (
+            ElasticWorkerGroup(worker_arguments, size, resizes, _VOTE_SECONDS, output=output)
+            if resizes
+            else WorkerGroup(worker_arguments, size, output=output)
+        ) as group:
             exit_codes = group.wait_for_exit(_GRACE_PERIOD_SECONDS)
         output.seek(0)
         messages = output.read().decode(errors="replace")
     were_killed = all(exit_codes[rank] == -signal.SIGKILL for rank in launch.killed_ranks)
-    if not (were_killed if launch.killed_ranks else not any(exit_codes)):
+    if not (were_killed if launch.killed_ranks else max(exit_codes) == 0):
         raise ExactStreamError(f"the workers ended with exit codes {exit_codes}:\n{messages}")

@@ -87,18 +87,7 @@ class _Client:
             raise BarrierError(f"the barrier of rank 0 at {host}:{port} failed: {error}") from error
 
     def _connect(self) -> socket.socket:
-        deadline = time.monotonic() + self._timeout_seconds
-        while True:
-            try:
-                connection = socket.create_connection(self._address, self._timeout_seconds)
-                break
-            except OSError:
-                if time.monotonic() >= deadline:
-                    raise
-                time.sleep(_RECONNECT_INTERVAL_SECONDS)
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        # Rank 0 must time out first, because only it can name the missing ranks.
-        connection.settimeout(2 * self._timeout_seconds)
+        connection = connect_with_retries(self._address, self._timeout_seconds)
         connection.sendall(self._handshake)
         return connection
 
@@ -114,7 +103,7 @@ class _Server:
         self._launch_checksum = launch_checksum
         self._world_size = world_size
         self._timeout_seconds = timeout
-        self._listener = _open_listener(address, world_size)
+        self._listener = open_listener(address, world_size)
         self._connections: dict[int, socket.socket] = {}
         # `key.data` is None for the listener. For a connection, it is the received bytes until the
         # handshake is complete, and then the peer's rank.
@@ -174,13 +163,29 @@ class _Server:
         self._selector.close()
 
 
-def _open_listener(address: tuple[str, int], world_size: int) -> socket.socket:
+def connect_with_retries(address: tuple[str, int], timeout_seconds: float) -> socket.socket:
+    deadline = time.monotonic() + timeout_seconds
+    while True:
+        try:
+            connection = socket.create_connection(address, timeout_seconds)
+            break
+        except OSError:
+            if time.monotonic() >= deadline:
+                raise
+            time.sleep(_RECONNECT_INTERVAL_SECONDS)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    # The server must time out first, because only it can name the missing ranks.
+    connection.settimeout(2 * timeout_seconds)
+    return connection
+
+
+def open_listener(address: tuple[str, int], world_size: int) -> socket.socket:
     if LISTENER_VARIABLE in os.environ:
         return socket.socket(fileno=int(os.environ.pop(LISTENER_VARIABLE)))
     try:
         return socket.create_server(address, backlog=world_size)
     except OSError as error:
-        raise BarrierError(f"rank 0 cannot listen for the barrier: {error}") from error
+        raise BarrierError(f"cannot listen for the barrier: {error}") from error
 
 
 def _receive_bytes(connection: socket.socket, byte_count: int) -> bytes:

@@ -7,6 +7,7 @@ from concurrent.futures import Future
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
+from typing import Self
 
 from exactstream.batch import Batch
 from exactstream.checkpoint.records import Checkpoint
@@ -32,7 +33,34 @@ class ConsumerOptions:
     with_digests: bool
     barrier_address: tuple[str, int] | None
     barrier_timeout_seconds: float
+    group_timeout_seconds: float
     faults: Sequence[Fault]
+
+
+class ProcessLog:
+    """Logs the start and the end of a worker, with the exception that leaves the `with` block."""
+
+    def __init__(self, log_directory: Path) -> None:
+        self.loader: Loader | None = None
+        self._log_directory = log_directory
+        self._writers: list[events.EventWriter] = []
+        self.start_file(consumer_events.create_start_event())
+
+    def start_file(self, event: events.ProcessStarted) -> None:
+        self.writer = events.EventWriter(self._log_directory)
+        self._writers.append(self.writer)
+        self.writer.write_event(event)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, error_type: object, error: BaseException | None, traceback: object) -> None:
+        if error:
+            name, message = type(error).__name__, format_message(error)
+            self.writer.write_event(events.ErrorRaised(error_type=name, message=message))
+        self.writer.write_event(consumer_events.create_exit_event(self.loader))
+        for writer in self._writers:
+            writer.close()
 
 
 def run_consumer(
@@ -49,33 +77,22 @@ def run_consumer(
         BarrierError: Another rank disconnected or did not finish its step in time.
         ExactStreamError: The loader failed. Every exception is logged before it propagates.
     """
-    writer = events.EventWriter(options.log_directory)
-    writer.write_event(consumer_events.create_start_event())
-    loader = None
-    try:
-        with (
-            (loader := create_loader()),
-            Barrier(
-                options.barrier_address,
-                loader.rank,
-                loader.world_size,
-                options.barrier_timeout_seconds,
-            ) as barrier,
-        ):
-            loop = _TrainingLoop(options, settings, loader, barrier, writer)
+    with ProcessLog(options.log_directory) as log:
+        log.loader = loader = create_loader()
+        address, timeout_seconds = options.barrier_address, options.barrier_timeout_seconds
+        with loader, Barrier(address, loader.rank, loader.world_size, timeout_seconds) as barrier:
+            step = loader.resumed_checkpoint.step if loader.resumed_checkpoint else 0
+            faults = list(options.faults)
+            loop = TrainingLoop(options, settings, loader, barrier, log.writer, step, faults)
             loop.run_steps()
         loop.check_run_error()
-    except BaseException as error:
-        name, message = type(error).__name__, format_message(error)
-        writer.write_event(events.ErrorRaised(error_type=name, message=message))
-        raise
-    finally:
-        writer.write_event(consumer_events.create_exit_event(loader))
-        writer.close()
 
 
-class _TrainingLoop:
-    """Uses an open loader as a training script does, with a sleep in place of the model."""
+class TrainingLoop:
+    """Uses an open loader as a training script does, with a sleep in place of the model.
+
+    It removes each of `faults` at its point, on any rank, so a repeated step does not inject it.
+    """
 
     def __init__(
         self,
@@ -84,24 +101,21 @@ class _TrainingLoop:
         loader: Loader,
         barrier: Barrier,
         writer: events.EventWriter,
+        start_step: int,
+        faults: list[Fault],
     ) -> None:
         self._options = options
         self._settings = settings
         self._loader = loader
         self._barrier = barrier
-        self._write_event = writer.write_event
+        self._writer, self._write_event = writer, writer.write_event
         self._last_batch: Batch | None = None
-        self._step_count = loader.resumed_checkpoint.step if loader.resumed_checkpoint else 0
-        self._requested_step = self._step_count
+        self._step_count = self._requested_step = start_step
         self._dropped_epoch_count = 0
         self._pending_steps: set[int] = set()  # Checkpoints whose outcome is not logged yet.
         self._last_save: Future[Checkpoint] | None = None
         self._outcome_logged = threading.Condition()
-        self._faults: dict[tuple[str, int], Fault] = {
-            (fault.point, fault.step): fault
-            for fault in options.faults
-            if fault.rank in (None, loader.rank)
-        }
+        self._faults = faults
 
     def run_steps(self) -> None:
         options = self._options
@@ -138,7 +152,7 @@ class _TrainingLoop:
             self._step_count = self._loader.get_metrics().step
         else:
             self._step_count = batch.step + 1
-        self._log_dropped_rows(self._step_count if batch is None else batch.step + 1)
+        self._log_dropped_rows(self._step_count if batch is None else batch.step + 1, batch)
         if batch is None:
             self._write_event(events.DataEnded())
             return False
@@ -154,7 +168,7 @@ class _TrainingLoop:
         self._barrier.wait()
         return True
 
-    def _log_dropped_rows(self, step: int) -> None:
+    def _log_dropped_rows(self, step: int, batch: Batch | None) -> None:
         dropped = self._loader.dropped_row_ids
         for epoch in list(dropped)[self._dropped_epoch_count :]:
             self._write_event(events.RowsDropped(step=step, epoch=epoch, row_ids=dropped[epoch]))
@@ -166,7 +180,7 @@ class _TrainingLoop:
         step = self._requested_step = self._step_count
         self._inject_fault("before-checkpoint", step)
         # An unfinished model save holds back this rank's report while the others send theirs.
-        is_deferred = ("mid-checkpoint", step) in self._faults
+        is_deferred = self._find_fault("mid-checkpoint", step) is not None
         model_save: Future[None] | None = Future() if is_deferred else None
         self._write_event(events.CheckpointRequested(step=step, is_deferred=is_deferred))
         start_time = time.perf_counter()
@@ -177,8 +191,8 @@ class _TrainingLoop:
         self._pending_steps.add(step)
         future.add_done_callback(partial(self._log_outcome, step, time.perf_counter() - start_time))
         self._barrier.wait()
+        self._inject_fault("mid-checkpoint", step)
         if model_save is not None:
-            self._inject_fault("mid-checkpoint", step)
             self._write_event(events.CheckpointReleased(step=step))
             model_save.set_result(None)
         self._wait_for_outcomes()
@@ -204,7 +218,13 @@ class _TrainingLoop:
             self._outcome_logged.notify()
             self._write_event(event)
 
+    def _find_fault(self, point: str, step: int) -> Fault | None:
+        keys = ((point, step, None), (point, step, self._loader.rank))
+        return next((fault for fault in reversed(self._faults) if fault[1:] in keys), None)
+
     def _inject_fault(self, point: str, step: int) -> None:
-        if fault := self._faults.get((point, step)):
+        fault = self._find_fault(point, step)
+        self._faults[:] = [other for other in self._faults if other[1:3] != (point, step)]
+        if fault:
             self._write_event(events.FaultInjected(point=point, step=step, action=fault.action))
             fault.execute_action()

@@ -1,4 +1,4 @@
-"""The worker log: one JSON object per line, in one file per process."""
+"""The worker log: one JSON object per line, in one file per process, and one per elastic group."""
 
 import os
 import threading
@@ -117,6 +117,14 @@ def create_checkpoint_reference(checkpoint: "Checkpoint") -> CheckpointReference
     )
 
 
+class GroupOrigin(msgspec.Struct, frozen=True):
+    """The model with which an elastic group starts."""
+
+    launch_id: str
+    step: int
+    run_number: int  # The group whose step before `step` it has kept. 0: that of the checkpoint.
+
+
 class _Event(msgspec.Struct, kw_only=True, omit_defaults=True):
     time: float = msgspec.field(default_factory=time.time)
 
@@ -144,6 +152,7 @@ class RunJoined(_Event, tag="join"):
     resumed_checkpoint: CheckpointReference | None
     settings: LoggedSettings
     new_job_order_version: int = 0  # That of the release. Those before version 4 log none.
+    group: GroupOrigin | None = None  # If set, `resumed_checkpoint` is that of the launch.
 
 
 class BatchReceived(_Event, tag="batch", gc=False):
@@ -221,6 +230,12 @@ class DataEnded(_Event, tag="end_of_data"):
     """The loader raised `StopIteration`."""
 
 
+class GroupLeft(_Event, tag="group_left"):
+    """The worker goes on to another group. `message` is that of a `GroupError`."""
+
+    message: str
+
+
 class ErrorRaised(_Event, tag="error"):
     """An exception ended the worker."""
 
@@ -246,6 +261,7 @@ Event: TypeAlias = (
     | CheckpointFinished
     | FaultInjected
     | DataEnded
+    | GroupLeft
     | ErrorRaised
     | ProcessFinished
 )

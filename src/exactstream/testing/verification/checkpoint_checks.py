@@ -141,13 +141,19 @@ def _check_resumes(
     resumes = [(f"{run} resumed", float(run.number), run.resumed_checkpoint) for run in runs]
     if stored is not None:
         resumes.append(("a new run would resume", float("inf"), stored.latest))
-    for previous, (subject, number, resumed) in zip([None, *runs], resumes, strict=False):
+    launch: list[LoggedRun] = []  # The previous run, after the earlier groups of its launch.
+    for run, (subject, number, resumed) in zip([*runs, None], resumes, strict=False):
+        previous = launch[-1] if launch else None
+        if run and run.continues_launch(previous):
+            launch.append(run)
+            continue
         previous_number = previous.number if previous else 0
         rollback_numbers = [n for n in rollbacks if previous_number < n < number]
         if rollback_numbers:
             is_valid = _get_id(resumed) == rollbacks[max(rollback_numbers)]
         else:
-            is_valid = _is_latest_checkpoint(resumed, previous)
+            is_valid = _is_latest_checkpoint(resumed, launch)
+        launch = [run] if run else []
         if not is_valid:
             hint = "" if stored else "; pass --checkpoint-location if the job was rolled back"
             yield Violation(
@@ -161,16 +167,16 @@ def _get_id(checkpoint: CheckpointReference | None) -> str | None:
     return checkpoint.checkpoint_id if checkpoint else None
 
 
-def _is_latest_checkpoint(
-    checkpoint: CheckpointReference | None, previous: LoggedRun | None
-) -> bool:
-    """Return whether `checkpoint` can be the latest one after the run `previous`.
+def _is_latest_checkpoint(checkpoint: CheckpointReference | None, launch: list[LoggedRun]) -> bool:
+    """Return whether `checkpoint` can be the latest one after the runs of `launch`.
 
     It may be later than the last acknowledged checkpoint, because the workers can be killed between
     a commit and its acknowledgement.
     """
-    if previous is None:
-        return True  # `check_run` reports a first run that resumed a checkpoint.
-    if checkpoint is not None and checkpoint.run_number == previous.number:
-        return checkpoint.step >= max(previous.acknowledged_checkpoints, default=0)
-    return checkpoint == previous.resumed_checkpoint and not previous.acknowledged_checkpoints
+    for run in reversed(launch):
+        if checkpoint is not None and checkpoint.run_number == run.number:
+            return checkpoint.step >= max(run.acknowledged_checkpoints, default=0)
+        if run.acknowledged_checkpoints:
+            return False
+    # `check_run` reports a first run that resumed a checkpoint.
+    return not launch or checkpoint == launch[0].resumed_checkpoint

@@ -15,7 +15,7 @@ from exactstream.checkpoint.records import (
     find_fork_record,
 )
 from exactstream.errors import ConfigurationError, DataError
-from exactstream.testing.events import ProcessFinished, RunJoined
+from exactstream.testing.events import RunJoined
 from exactstream.testing.verification.log_reader import WorkerLog
 from exactstream.testing.verification.runs import LoggedRun, select_skip_origin
 
@@ -72,10 +72,6 @@ def _get_join(log: WorkerLog) -> RunJoined:
     return log.get_events(RunJoined)[0]
 
 
-def _is_killed(run: LoggedRun) -> bool:
-    return not all(log.get_events(ProcessFinished) for log in run.logs.values())
-
-
 class _RunHistory:
     """Creates the runs of one checkpoint location, in the order of its commit log."""
 
@@ -102,6 +98,8 @@ class _RunHistory:
             return False
         # The original can have a run with the same number that resumed the same checkpoint.
         is_later = join.time > min(fork.time, start.time)
+        if join.group:  # Its launch can have resumed an earlier checkpoint than `entry`.
+            return is_later and start.group is not None and start.group.step == join.group.step
         key = resumed.checkpoint_id, resumed.run_number
         return is_later and (entry.checkpoint_id, entry.run_number) == key
 
@@ -149,6 +147,8 @@ class _RunHistory:
         self._apply_rollbacks(join.run_number or sys.maxsize)
         resumed, start = join.resumed_checkpoint, self._starts.get(join.run_number)
         parent = self._runs_by_number.get(resumed.run_number) if resumed else None
+        if join.group and join.group.run_number:
+            parent = self._runs_by_number.get(join.group.run_number)
         skips = start.latest.skips if start and start.latest else ()
         self._add_converted_skips(skips)
         skip_origins = [(range(s.start, s.stop), self._skip_origins.get(s.key)) for s in skips]
@@ -187,7 +187,7 @@ class _RunHistory:
             origin = select_skip_origin(runs, steps)
             # The loader cannot know that a killed run did not reach the steps either.
             is_reached = (origin.steps >= steps.start).any()
-            if not is_reached and recorded_run in runs and _is_killed(recorded_run):
+            if not is_reached and recorded_run in runs and recorded_run.killed_count:
                 origin = recorded_run
             self._skip_origins[key] = selected_run or origin
         self._select_checkpoint(saving_run, target.step)

@@ -12,7 +12,9 @@ from exactstream.testing.events import (
     CheckpointFinished,
     CheckpointRequested,
     DataEnded,
+    GroupLeft,
     LoggedSource,
+    ProcessFinished,
     RunJoined,
 )
 from exactstream.testing.verification.entries import RunEntries
@@ -39,13 +41,14 @@ class LoggedExclusions(NamedTuple):
 
 
 class LoggedRun:
-    """The logs of one launch, by rank.
+    """The logs of one launch, or of one group of an elastic launch, by rank.
 
     Attributes:
         steps: The steps that at least one rank received.
         complete_step_count: How many of them, from the first, every rank received.
         stop_step: The step after the last complete one.
-        parent: The run that saved the resumed checkpoint, if its logs are present.
+        parent: The run that saved the resumed checkpoint, if its logs are present. For a
+            group, the one whose last step its model has kept.
         is_inherited: Whether the run belongs to the job from which this one was forked.
         exclusions: By source name, those of this run and of every earlier one, even if rolled back.
         settings_changes: Each step of this run's lineage at which a setting that affects the order
@@ -70,7 +73,9 @@ class LoggedRun:
         self.number, self.world_size = join.run_number, join.world_size
         self.split_count, self.settings = join.split_count, join.settings
         self.resumed_checkpoint = resumed = join.resumed_checkpoint
-        self.start_step = resumed.step if resumed else 0
+        self.group = join.group
+        self.resumed_step = resumed.step if resumed else 0
+        self.start_step = join.group.step if join.group else self.resumed_step
         self.skipped_steps = [range(*bounds) for bounds in resumed.skipped_steps] if resumed else []
         self.parent = parent
         self._order_version: int = parent._order_version if parent else join.new_job_order_version
@@ -126,6 +131,18 @@ class LoggedRun:
         sizes = self.world_size, self.split_count
         return RunEntries(self.settings, *sizes, self.logs, self.steps, counts.cumsum())
 
+    @property
+    def killed_count(self) -> int:
+        logs = self.logs.values()
+        return self.world_size - sum(
+            bool(log.get_events(ProcessFinished) or log.get_events(GroupLeft)) for log in logs
+        )
+
+    def continues_launch(self, previous: "LoggedRun | None") -> bool:
+        """Return whether this run and `previous` are groups of one launch."""
+        other = previous.group if previous else None
+        return bool(self.group and other and self.group.launch_id == other.launch_id)
+
     @cached_property
     def has_finished(self) -> bool:
         """Whether the data ended on some rank, and every rank received every step."""
@@ -177,12 +194,20 @@ class LoggedRun:
         if not self.has_schedule_steps:
             return range(step, step + 1)
         resumed = self.resumed_checkpoint
-        first = last = self.start_step
+        first = last = self.resumed_step
         if resumed and resumed.schedule_step is not None:  # The previous one may be incomplete.
             first, last = max(0, resumed.schedule_step - 1), resumed.schedule_step
-        item_count = self._item_offsets.item(np.searchsorted(self.steps, step))
+        item_count = self._count_items(step)
         stop_count = item_count + self.settings.get_batch_size(step)
         return range(self._add_items(first, item_count), self._add_items(last, stop_count - 1) + 1)
+
+    def _count_items(self, step: int) -> int:
+        """Return the items from `resumed_checkpoint` up to `step`."""
+        run, count = self, self._item_offsets.item(np.searchsorted(self.steps, step))
+        while run.group and run.group.run_number and run.parent:
+            step, run = run.start_step, run.parent
+            count += run._item_offsets.item(np.searchsorted(run.steps, step))
+        return int(count)
 
     @cached_property
     def _item_offsets(self) -> Column:

@@ -17,7 +17,14 @@ _ENTRIES_PER_READ = 1 << 20
 
 def check_run(run: LoggedRun, workspace: Workspace) -> Iterator[Violation]:
     """Yield the violations that the logs of `run` show by themselves."""
-    if run.resumed_checkpoint and run.parent is None:
+    if run.group and run.group.run_number:
+        if not (run.parent and run.parent.stop_step >= run.start_step):
+            yield Violation(
+                ViolationKind.MISSING_LOG,
+                f"{run} continues run {run.group.run_number} at step {run.start_step}, but not "
+                "all ranks of that run have logged the step before",
+            )
+    elif run.resumed_checkpoint and run.parent is None:
         yield Violation(
             ViolationKind.MISSING_LOG,
             f"{run} resumed checkpoint {run.resumed_checkpoint.checkpoint_id}, but the run that "
@@ -53,7 +60,8 @@ def _check_ranks(run: LoggedRun) -> Iterator[Violation]:
 def _has_other_start(run: LoggedRun, log: WorkerLog) -> bool:
     join = log.get_events(RunJoined)[0]
     expected = (run.resumed_checkpoint, run.world_size, run.split_count, run.settings)
-    return (join.resumed_checkpoint, join.world_size, join.split_count, join.settings) != expected
+    actual = (join.resumed_checkpoint, join.world_size, join.split_count, join.settings)
+    return actual != expected or join.group != run.group
 
 
 def _has_wrong_steps(run: LoggedRun, log: WorkerLog) -> bool:

@@ -11,7 +11,7 @@ from exactstream.checkpoint.log import read_records
 from exactstream.errors import ConfigurationError
 from exactstream.order.state import WHOLE_SUBSET
 from exactstream.storage import Location, StorageOptions, open_store
-from exactstream.testing.events import CheckpointFinished, ErrorRaised, ProcessFinished
+from exactstream.testing.events import CheckpointFinished, ErrorRaised, GroupLeft
 from exactstream.testing.verification.bad_row_checks import (
     BadRowList,
     check_bad_row_list,
@@ -128,9 +128,10 @@ def _create_report(
 def summarize_run(run: LoggedRun) -> RunSummary:
     """Describe how far `run` got, how it ended and where it waited."""
     logs = run.logs.values()
-    killed_count = run.world_size - sum(bool(log.get_events(ProcessFinished)) for log in logs)
-    causes = [f"{killed_count} killed"] if killed_count else []
+    causes = [f"{run.killed_count} killed"] if run.killed_count else []
     causes += sorted({error.error_type for log in logs for error in log.get_events(ErrorRaised)})
+    if not causes and any(log.get_events(GroupLeft) for log in logs):
+        causes.append("regrouped")
     refusals = {
         event.step: str(event.message)
         for log in logs
