@@ -199,3 +199,25 @@ def test_replacement_logs_the_remedy_and_joins_the_next_launch(arguments, start_
             assert loader.run_number == replacement.run_number == 2
             replacement.close()
     assert caplog.text.count("A replacement cannot join") == 1
+
+
+def test_replacement_with_the_run_id_fails_and_names_the_option(
+    arguments, start_worker, monkeypatch
+):
+    monkeypatch.setenv("EXACTSTREAM_RUN_ID", "first")
+    arguments["world_size"] = 2
+    program = """
+        try:
+            loader = Loader(**arguments)
+            print(loader.run_number, flush=True)
+        except Exception as error:
+            print(repr(error), flush=True)
+        import time
+        time.sleep(600)
+    """
+    workers = [start_worker(program, rank=rank) for rank in range(2)]
+    assert [int(worker.stdout.readline()) for worker in workers] == [1, 1]
+    workers[1].close()
+    message = start_worker(program, rank=1).stdout.readline()
+    assert message.startswith("CoordinationError")
+    assert "elastic=True" in message

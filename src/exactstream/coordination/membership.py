@@ -28,7 +28,10 @@ from exactstream.metrics import Stall
 from exactstream.options import TimeoutOptions
 
 WRONG_TOKEN_REASON = "the token does not belong to this coordinator"
-REPLACEMENT_REMEDY = "A replacement cannot join a run that has started: restart all workers"
+REPLACEMENT_REMEDY = (
+    "A replacement cannot join a run that has started: restart all workers, or create the loaders "
+    "with elastic=True"
+)
 
 
 @dataclass(slots=True)

@@ -43,6 +43,7 @@ from exactstream.order.events import Message
 _MAX_PING_SECONDS = 2.0
 _JOIN_PING_SECONDS = 0.5
 _FIRST_SEARCH_SECONDS = 2.0  # For live coordinators, before the first join. `now` starts at 0.
+_REPLACED_SILENCE_SECONDS = 1.0  # Until the checkpoints of a fenced coordinator are given up.
 # After this long, a join suspects that its members are connected to different coordinators.
 _SLOW_JOIN_SECONDS = 3.0
 
@@ -217,6 +218,11 @@ class MemberSession:
             membership.check_timers(now)
             if membership.error and not had_error:  # The leader may return, and must not wait.
                 self.send_to_leader(JoinCancel(self._join_number))
+        for membership in self._earlier_memberships:
+            entry = coordinators.links.get(membership.coordinator_id)
+            is_silent = entry and now - entry.unanswered_time > _REPLACED_SILENCE_SECONDS
+            if is_silent and membership.coordinator_id != coordinators.leader_id:
+                membership.close(GroupError("its coordinator was replaced, and does not answer"))
         self._earlier_memberships = [m for m in self._earlier_memberships if m.awaits_outcomes]
         self._send_pings(now)
         self._check_farewell()

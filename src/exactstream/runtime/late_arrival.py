@@ -28,7 +28,7 @@ class LateArrivalCheck:
         self._settings = settings
         self._rendezvous = rendezvous.in_store
         self._lifecycle = lifecycle
-        self._is_first_launch = next(launch_counter) == 0
+        self.is_first_launch = next(launch_counter) == 0
         self._arrival_time = time.time()
 
     def check_launch(self, absent_workers: list[int]) -> str:
@@ -48,7 +48,7 @@ class LateArrivalCheck:
         name = self._settings.describe_workers([record.worker])
         worker = self._resources.topology.worker
         is_late = worker in record.late_workers and record.failure_time < self._arrival_time
-        if is_late and self._is_first_launch and was_launched_before(record.failure_time):
+        if is_late and self.is_first_launch and was_launched_before(record.failure_time):
             raise LaunchError(f"{name} closed before this rank arrived, after {record.error}")
         is_equal = record.settings_digest == self._settings.compute_digest()
         if is_equal and (run_log := create_run_log(self._resources, self._settings)):

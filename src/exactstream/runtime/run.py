@@ -1,6 +1,7 @@
 """One worker's part in one run: its prefetch, its checkpoints and its session."""
 
 import logging
+import os
 import threading
 from functools import partial
 
@@ -92,6 +93,7 @@ class Run(BaseRun):
         if run_log and previous_run and previous_run._run_log:
             run_log.set_predecessor(previous_run._run_log)
         self._run_log: RunLog | None = run_log
+        arrival = LateArrivalCheck(resources, settings, rendezvous, self.lifecycle)
         self._network = NetworkThread(
             settings,
             topology.worker,
@@ -100,7 +102,9 @@ class Run(BaseRun):
             rendezvous,
             run_log,
             resources.take_coordinator_process(),
-            LateArrivalCheck(resources, settings, rendezvous, self.lifecycle).check_launch,
+            arrival.check_launch,
+            # A process that opens another loader keeps its ID, as do torchrun's restarts.
+            has_launch_id=arrival.is_first_launch and bool(os.environ.get("EXACTSTREAM_RUN_ID")),
         )
         self._network.start()
         self._finish_setup()

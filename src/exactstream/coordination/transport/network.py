@@ -65,7 +65,8 @@ class NetworkThread:
     Any failure in this thread finishes the session, and so reaches `listener.finish_session`.
     Only worker 0 uses `run_log` and `coordinator_process`, which this thread closes. Another thread
     calls `check_launch` with the workers that are still absent after `launch_error_seconds`. It
-    raises, or returns the session's `start_hint`.
+    raises, or returns the session's `start_hint`. With `has_launch_id`, any coordinator that this
+    worker finds belongs to its own launch.
     """
 
     def __init__(
@@ -78,6 +79,8 @@ class NetworkThread:
         run_log: "RunLog | None",
         coordinator_process: ChildProcess | None = None,
         check_launch: Callable[[list[int]], str] | None = None,
+        *,
+        has_launch_id: bool = False,
     ) -> None:
         timeouts = options.timeouts
         nonce, host_name = secrets.token_hex(16), socket.gethostname()
@@ -89,7 +92,7 @@ class NetworkThread:
         self._run_log = run_log
         self._coordinator_process = coordinator_process
         self._rendezvous = rendezvous
-        self._check_launch = check_launch
+        self._check_launch, self._has_launch_id = check_launch, has_launch_id
         self._create_time = time.time()
         self._loop = SupervisedLoop(timeouts, self._check_timers, self._fail_run)
         self._connector = Connector(
@@ -281,9 +284,12 @@ class NetworkThread:
             self._connect_locally(self._host)
         self._handle_session_change()
         if not self._is_replacement and self.session.channel.problem.endswith(REPLACEMENT_REMEDY):
-            # It is no error yet: an early worker of a new launch gets the same answer.
             self._is_replacement, problem = True, self.session.channel.problem
-            logger.warning("%s. This worker waits for the rank 0 of a new launch", problem)
+            if self._has_launch_id:
+                remedy = "Give each new launch another EXACTSTREAM_RUN_ID"
+                self._finish_session(CoordinationError(f"{problem}. {remedy}"))
+            else:  # An early worker of a new launch gets the same answer.
+                logger.warning("%s. This worker waits for the rank 0 of a new launch", problem)
         if self.session.is_finished or self._get_wait_seconds(now) <= _WARNING_SECONDS:
             self._has_warned = False
         elif not (self._has_warned or self._is_wait_logged_elsewhere):
