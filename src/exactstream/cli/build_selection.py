@@ -1,4 +1,4 @@
-"""Selects the index build to which the row ID of `show --row` refers."""
+"""Selects the index build to which the row IDs of `show --row` and `show --file` refer."""
 
 import argparse
 from contextlib import suppress
@@ -30,7 +30,7 @@ def select_build(arguments: argparse.Namespace, latest_index: Index, source_name
             raise ConfigurationError(
                 f"{latest_index.location} has no index with fingerprint {' or '.join(fingerprints)}"
             )
-    else:
+    elif arguments.row is not None:
         with suppress(ConfigurationError, StorageError):  # HTTP has no listing.
             builds += [index for index in latest_index.list_builds() if index is not latest_index]
     if any(arguments.row < index.row_count for index in builds[1:]):

@@ -1,4 +1,4 @@
-"""Show one row and whether it fails now, or the rows that were in given steps."""
+"""Show one row and whether it fails now, a file's row IDs, or the rows that were in given steps."""
 
 import argparse
 from collections.abc import Iterator
@@ -18,6 +18,7 @@ from exactstream.cli.arguments import (
 from exactstream.cli.balance_arguments import add_balance_arguments, create_balance_options
 from exactstream.cli.build_selection import select_build
 from exactstream.cli.checkpoint_location import open_location
+from exactstream.cli.file_inspection import inspect_file, print_file
 from exactstream.cli.loader_arguments import add_transform_arguments, list_bad_row_errors
 from exactstream.cli.output import (
     add_json_option,
@@ -58,12 +59,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("index_location", nargs="?", help="path or URL; omit it with --source")
     subject = parser.add_mutually_exclusive_group(required=True)
     subject.add_argument("--row", type=parse_index, metavar="ROW_ID")
+    subject.add_argument("--file", metavar="PATH", help="relative to the data location")
     subject.add_argument("--step", type=parse_step_range, metavar="STEP|START:STOP")
     add_list_option(parser, "--source", "NAME INDEX_LOCATION", "one source of a mixture")
     add("--data-location", metavar="LOCATION", help="if the data moved after indexing")
     add("--checkpoint-location", metavar="LOCATION", help="the job whose row or steps to show")
     add_json_option(parser)
-    add = parser.add_argument_group("with --row").add_argument
+    add = parser.add_argument_group("with --row, and --fingerprint also with --file").add_argument
     add("--fingerprint", help="the index build, instead of that of --checkpoint-location")
     add("--columns", type=parse_columns, metavar="NAME,...")
     add("--seed", type=int, default=0, help="for --transform-with-context")
@@ -89,9 +91,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     locations = get_index_locations(arguments)
     if len(locations) > 1 and arguments.step is None:
-        raise ConfigurationError(f"--row takes one source, got {len(locations)}")
+        raise ConfigurationError(f"--row and --file take one source, got {len(locations)}")
     with ExitStack() as resources:
-        show_subject = _show_row if arguments.step is None else _show_steps
+        show_subject = _show_row_or_file if arguments.step is None else _show_steps
         show_subject(arguments, locations, resources)
     return 0
 
@@ -146,12 +148,15 @@ def _create_pool(
     return pool
 
 
-def _show_row(
+def _show_row_or_file(
     arguments: argparse.Namespace, locations: dict[str, str], resources: ExitStack
 ) -> None:
     ((source, location),) = locations.items()
     index = resources.enter_context(_open_index(arguments, location, arguments.columns))
     index = select_build(arguments, index, source)
+    if arguments.file is not None:
+        print_result(arguments, inspect_file(index, arguments.file), print_file)
+        return
     context = create_row_context(arguments.seed, source, arguments.epoch, arguments.row)
     pool = _create_pool(arguments, resources, False, frozenset(_list_filters(arguments)))
     print_result(

@@ -1,0 +1,325 @@
+"""Build a corpus while builders are killed, deliver one epoch through resizes, append 1% more
+files, take rows down, and verify the result. Print where the time went.
+
+A hundredth on one machine: python -m benchmarks.corpus_lifecycle DIRECTORY --scale 0.01
+At full size, run this on every machine, with the store's settings in the environment:
+
+    python -m benchmarks.corpus_lifecycle DIRECTORY --location s3://BUCKET/PREFIX \\
+        --hosts HOST... --host-index INDEX --port 7100 --world-sizes 1024 384 1024 384
+
+The first host verifies. It needs 60 bytes of disk for each row, half of them in TMPDIR.
+`--text-bytes 16650` gives the rows of a 40 TB corpus, and so extrapolates to that size.
+"""
+
+import argparse
+import json
+import shutil
+import subprocess
+import tempfile
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack, closing
+from functools import partial
+from multiprocessing import get_context
+from os import environ
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import zstandard
+
+from benchmarks.corpus_lifecycle import report
+from benchmarks.corpus_lifecycle.corpus import FIRST_FILE_PATTERN, Corpus
+from benchmarks.corpus_lifecycle.phases import PhaseRunner, PhaseUsage
+from benchmarks.harness.checks import check_answer
+from exactstream.errors import DataError
+from exactstream.index import open_index
+from exactstream.index.task_runner import count_available_cores
+from exactstream.storage import open_object, open_store
+from exactstream.testing.barrier import Barrier
+from exactstream.threads import map_requests
+from tests.support.minio import find_free_port, run_minio_server
+
+_BARRIER_TIMEOUT_SECONDS = 6 * 3600
+_BLOCK_BYTES = 64 << 10
+_CHECKED_ROW_COUNT = 1000
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add = parser.add_argument
+    add("directory", type=Path, help="a new local directory, which is deleted after a success")
+    add("--location", help="a new location that all hosts share (default: in the directory)")
+    add("--minio", action="store_true", help="start a MinIO server for the location")
+    add("--scale", type=float, default=1, help="of 2.4 billion rows in 60,000 files")
+    add("--files", type=int, help="instead of the count that follows from --scale")
+    add("--text-bytes", type=int, default=12, help="of each row, beside its ID")
+    add("--no-key-columns", action="store_true")
+    add("--cores", type=int, default=count_available_cores(), help="of each host")
+    add("--builders", type=int, help="of all hosts (default: one for two cores)")
+    add("--killed-share", type=float, default=0.25, help="of the builders; one never returns")
+    add("--build-timeout", type=float, default=3600, help="the --timeout of `index`")
+    add("--world-sizes", type=int, nargs="+", help="(default: all cores and 3/8 of them, twice)")
+    add("--global-batch-size", type=int, default=245_760)
+    add("--checkpoint-interval", type=int, default=20)
+    add("--erased-rows", type=int, default=10_000)
+    add("--hosts", nargs="+", default=["127.0.0.1"])
+    add("--host-index", type=int, default=0)
+    add("--port", type=int, help="this one and the next must be free on the first host")
+    arguments = parser.parse_args()
+    if len(arguments.hosts) > 1 and not (arguments.location and arguments.port):
+        parser.error("several --hosts require --location and --port")
+    return arguments
+
+
+class Lifecycle:
+    """Every host calls the same methods. Rank r of a phase runs on host r modulo the host count."""
+
+    def __init__(self, arguments: argparse.Namespace, location: str, barrier: Barrier) -> None:
+        self._arguments, self._location, self._barrier = arguments, location, barrier
+        self._host_count, self._is_first = len(arguments.hosts), arguments.host_index == 0
+        self._cores = arguments.cores * self._host_count
+        self._store, self._index = open_store(location), f"{location}/index"
+        self._logs = arguments.directory / "logs"
+        self._corpus = Corpus(
+            f"{location}/data",
+            round(arguments.scale * report.FULL_ROW_COUNT),
+            arguments.files or round(arguments.scale * 60_000),
+            arguments.text_bytes,
+        )
+        self._decode_seconds, self._encode_seconds = self._corpus.measure_codec_seconds()
+        self._rows: list[list] = []
+        self._cpu_seconds: dict[str, float] = {}
+
+    def run_phases(self) -> None:
+        corpus, cpu_seconds = self._corpus, self._cpu_seconds
+        self._write_files(range(corpus.file_count))
+        seconds = self._build_index("Build", f"{self._location}/undisturbed", corpus.row_count)
+        with open_index(f"{self._location}/undisturbed") as index:
+            fingerprint = index.fingerprint
+        self._barrier.wait()
+        if self._is_first:
+            self._store.delete_directory("undisturbed")
+        self._build_index("Build with kills", self._index, corpus.row_count, seconds)
+        with open_index(self._index) as index:
+            check_answer(index.fingerprint == fingerprint, "the undisturbed fingerprint")
+        launch_names = self._deliver_epoch()
+        self._write_files(range(corpus.file_count, len(corpus.file_offsets) - 1))
+        self._build_index("Append 1%", self._index, corpus.row_count // 100)
+        erased_ids = self._take_rows_down()
+        self._run_alone("show --row", ["show", self._index, "--row", corpus.row_count])
+        self._run_alone("show --file", ["show", self._index, "--file", "a-000003.jsonl.zst"])
+        self._gather_logs()
+        self._verify_epoch()
+        if self._is_first:
+            self._check_index(erased_ids)
+            report.print_time_table(self._rows, self._cores)
+            cpu_seconds["Epoch"] = sum(map(cpu_seconds.get, launch_names))
+            scaled = {name: cpu_seconds[name] for name in ("Build", "Epoch", "Append 1%", "verify")}
+            row_bytes = len(corpus.encode_rows(np.array([0])))
+            report.print_extrapolation(scaled, corpus.row_count, row_bytes)
+            share = cpu_seconds["Build with kills"] / cpu_seconds["Build"] - 1
+            print(f"\nPASSED. The kills added {share:.1%} to the build's CPU time.")
+
+    def _list_own_ranks(self, count: int) -> range:
+        return range(self._arguments.host_index, count, self._host_count)
+
+    def _start_phase(self, world_size: int = 1) -> PhaseRunner:
+        self._barrier.wait()
+        host = self._arguments.hosts[self._arguments.host_index]
+        variables = {"EXACTSTREAM_HOST": host, "EXACTSTREAM_RUN_ID": f"phase-{len(self._rows)}"}
+        return PhaseRunner({"WORLD_SIZE": str(world_size), "OPENBLAS_NUM_THREADS": "1"} | variables)
+
+    def _finish_phase(self, name: str, runner: PhaseRunner, min_cpu_seconds: float) -> float:
+        """Exchange the hosts' measurements, and return the phase's duration."""
+        names = [f"usage/{len(self._rows)}-{index}" for index in range(self._host_count)]
+        data = msgspec.json.encode(runner.get_usage())
+        self._store.write_object(names[self._arguments.host_index], data)
+        self._barrier.wait()
+        machines = [msgspec.json.decode(self._store.read_object(n), type=PhaseUsage) for n in names]
+        self._cpu_seconds[name] = report.count_cpu_seconds(machines)
+        self._rows.append(report.describe_phase(name, machines, min_cpu_seconds, self._cores))
+        if self._is_first:
+            print(*self._rows[-1], sep=" | ", flush=True)
+        return max(machine.seconds for machine in machines)
+
+    def _write_files(self, indices: range) -> None:
+        own_indices, cores = (
+            indices[self._arguments.host_index :: self._host_count],
+            self._arguments.cores,
+        )
+        with ProcessPoolExecutor(cores, get_context("spawn")) as pool:
+            list(pool.map(self._corpus.write_files, [own_indices[i::cores] for i in range(cores)]))
+
+    def _build_index(self, name: str, location: str, row_count: int, kill_seconds=0.0) -> float:
+        """Kills are spread evenly over `kill_seconds`. The first hits rank 0."""
+        arguments = self._arguments
+        count = arguments.builders or max(2, self._cores // 2)
+        command = ["index", self._corpus.location, location, "--distributed", "--always-copy"]
+        command += [
+            "--processes",
+            max(1, self._cores // count),
+            "--timeout",
+            arguments.build_timeout,
+        ]
+        command += ["--key-columns", "uid"] * (not arguments.no_key_columns)
+        kill_count = max(1, round(count * arguments.killed_share)) if kill_seconds else 0
+        with self._start_phase(count) as runner, tempfile.TemporaryFile() as output:
+            start_rank = partial(runner.start_rank, arguments=command, stdout=output)
+            for rank in self._list_own_ranks(count):
+                start_rank(rank)
+            for number in range(kill_count):
+                runner.wait_for_exit(kill_seconds * (number + 0.5) / kill_count)
+                if (rank := number * count // kill_count) in self._list_own_ranks(count):
+                    runner.kill_rank(rank)
+                    if number != kill_count // 2:
+                        start_rank(rank)
+            runner.wait_for_exit()
+            codec_seconds = self._decode_seconds + self._encode_seconds
+            return self._finish_phase(name, runner, row_count * codec_seconds)
+
+    def _deliver_epoch(self) -> list[str]:
+        """Each launch but the last ends with SIGKILL in a step. Return the phases' names."""
+        arguments, names = self._arguments, []
+        world_sizes = arguments.world_sizes or [self._cores, max(1, self._cores * 3 // 8)] * 2
+        step_count = self._corpus.row_count // arguments.global_batch_size
+        for number, world_size in enumerate(world_sizes, 1):
+            port = arguments.port + 1 if arguments.port else find_free_port()
+            command = ["consume", self._index, "--log-directory", self._logs, "--log-level=error"]
+            command += ["--checkpoint-location", f"{self._location}/checkpoints"]
+            command += ["--checkpoint-interval", arguments.checkpoint_interval]
+            command += ["--global-batch-size", arguments.global_batch_size]
+            command += ["--barrier", f"{arguments.hosts[0]}:{port}"]
+            if is_killed := number < len(world_sizes):
+                command += [
+                    f"--inject-fault=kill:mid-step:{step_count * number // len(world_sizes)}"
+                ]
+            with self._start_phase(world_size) as runner:
+                for rank in self._list_own_ranks(world_size):
+                    runner.start_rank(rank, command)
+                runner.wait_for_exit(allows_kill=is_killed)
+                names.append(f"Launch {number}, {world_size} workers")
+                row_count = self._corpus.row_count / len(world_sizes)
+                self._finish_phase(names[-1], runner, row_count * self._decode_seconds)
+        return names
+
+    def _take_rows_down(self) -> np.ndarray:
+        """Every host runs the command."""
+        row_count, path = self._corpus.file_offsets[-1], self._arguments.directory / "erased.npy"
+        row_ids = np.random.default_rng(1).choice(row_count, self._arguments.erased_rows, False)
+        np.save(path, row_ids)
+        command = ["remove-copies", self._index, "--row-id-file", path]
+        command += ["--checkpoint-location", f"{self._location}/checkpoints"]
+        with self._start_phase() as runner:
+            runner.start_rank(self._arguments.host_index, command, stdout=subprocess.DEVNULL)
+            runner.wait_for_exit()
+            block_length = max(1, _BLOCK_BYTES // (self._corpus.text_bytes + 32))
+            seconds = len(row_ids) * block_length * (self._decode_seconds + self._encode_seconds)
+            self._finish_phase(f"Take down {len(row_ids):,} rows", runner, seconds)
+        return row_ids
+
+    def _run_alone(self, name: str, command: list, min_cpu_seconds: float = 0) -> str:
+        """Return the first host's output."""
+        path = self._arguments.directory / "output"
+        with self._start_phase() as runner, path.open("w") as output:
+            if self._is_first:
+                runner.start_rank(0, command, stdout=output)
+                runner.wait_for_exit()
+            self._finish_phase(name, runner, min_cpu_seconds)
+        return path.read_text()
+
+    def _gather_logs(self) -> None:
+        def upload_log(path: Path) -> None:
+            with path.open("rb") as log, tempfile.NamedTemporaryFile() as file:
+                zstandard.ZstdCompressor(1).copy_stream(log, file)
+                file.flush()
+                self._store.upload_file(f"logs/{path.name}", file.name)
+
+        def download_log(name: str) -> None:
+            with (
+                open_object(self._store, name) as file,
+                (self._logs.parent / name).open("wb") as log,
+            ):
+                zstandard.ZstdDecompressor().copy_stream(file, log)
+
+        options = {"is_concurrent": True, "max_thread_count": self._arguments.cores}
+        if not self._is_first:
+            map_requests(upload_log, list(self._logs.glob("*")), **options)
+        self._barrier.wait()
+        if self._is_first:
+            map_requests(download_log, [n for n, _ in self._store.list_objects("logs")], **options)
+
+    def _verify_epoch(self) -> None:
+        corpus = self._corpus
+        command = ["verify", self._logs, "--data", corpus.location, "--pattern", FIRST_FILE_PATTERN]
+        command += ["--checkpoint-location", f"{self._location}/checkpoints", "--json"]
+        command += ["--processes", self._arguments.cores]
+        seconds = corpus.row_count * self._decode_seconds * self._host_count
+        if output := self._run_alone("verify", command, seconds):
+            result, bounds = json.loads(output), corpus.file_offsets[: corpus.file_count + 1]
+            files = map(np.arange, bounds[:-1], bounds[1:])
+            bad_count = sum(int(corpus.find_bad_rows(row_ids).sum()) for row_ids in files)
+            counts = result["epochs"][0]["delivered_row_count"], result["listed_bad_row_count"]
+            check_answer(
+                counts == (corpus.row_count - bad_count, bad_count),
+                f"{bad_count} bad rows, got {counts}",
+            )
+            print(
+                f"{counts[0]:,} rows delivered once, {bad_count:,} bad rows listed, "
+                f"{result['replayed_step_count']} replayed steps compared"
+            )
+
+    def _check_index(self, erased_ids: np.ndarray) -> None:
+        """Read every erased row, their neighbors in the copy, and appended rows."""
+        corpus, generator = self._corpus, np.random.default_rng(2)
+        with open_index(self._index) as index:
+            check_answer(index.row_count == corpus.file_offsets[-1], "all appended rows")
+
+            def is_erased(row_id: int) -> bool:
+                try:
+                    index.read_row(row_id)
+                except DataError as error:
+                    return "erased" in str(error)
+                return False
+
+            results = map_requests(is_erased, erased_ids.tolist(), is_concurrent=True)
+            check_answer(all(results), "every named row to be erased")
+            row_map = index.copy_reader.row_map
+            positions = row_map.find_stored_positions(erased_ids[:_CHECKED_ROW_COUNT])
+            appended_ids = generator.integers(corpus.row_count, index.row_count, _CHECKED_ROW_COUNT)
+            row_ids = np.append(
+                row_map.find_row_ids((positions + 1) % index.row_count), appended_ids
+            )
+            for row_id in np.setdiff1d(
+                row_ids[~corpus.find_bad_rows(row_ids)], erased_ids
+            ).tolist():
+                check_answer(
+                    index.read_row(row_id) == corpus.create_row(row_id), f"row {row_id} unchanged"
+                )
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    arguments.directory = arguments.directory.resolve()
+    arguments.directory.mkdir(parents=True)
+    with ExitStack() as stack:
+        location = arguments.location or str(arguments.directory / "store")
+        if arguments.minio:
+            bucket = stack.enter_context(
+                run_minio_server(arguments.directory / "minio")
+            ).create_bucket()
+            environ.update(bucket.environment)
+            location = bucket.url
+        with closing(open_store(location)) as store:
+            check_answer(not store.list_objects("index"), f"no index in {location}")
+        address = arguments.hosts[0], arguments.port
+        ranks = arguments.host_index, len(arguments.hosts)
+        barrier = stack.enter_context(Barrier(address, *ranks, _BARRIER_TIMEOUT_SECONDS))
+        Lifecycle(arguments, location, barrier).run_phases()
+        barrier.wait()
+    shutil.rmtree(arguments.directory)
+
+
+if __name__ == "__main__":
+    main()
