@@ -8,6 +8,7 @@ At full size, run this on every machine, with the store's settings in the enviro
         --hosts HOST... --host-index INDEX --port 7100 --world-sizes 1024 384 1024 384
 
 The first host verifies. It needs 60 bytes of disk for each row, half of them in TMPDIR.
+The location needs 50.
 `--text-bytes 16650` gives the rows of a 40 TB corpus, and so extrapolates to that size.
 """
 
@@ -16,6 +17,7 @@ import json
 import shutil
 import subprocess
 import tempfile
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, closing
 from functools import partial
@@ -27,7 +29,7 @@ import msgspec
 import numpy as np
 import zstandard
 
-from benchmarks.corpus_lifecycle import report
+from benchmarks.corpus_lifecycle import builder, report
 from benchmarks.corpus_lifecycle.corpus import FIRST_FILE_PATTERN, Corpus
 from benchmarks.corpus_lifecycle.phases import PhaseRunner, PhaseUsage
 from benchmarks.harness.checks import check_answer
@@ -62,11 +64,12 @@ def parse_arguments() -> argparse.Namespace:
     add("--build-timeout", type=float, default=3600, help="the --timeout of `index`")
     add("--world-sizes", type=int, nargs="+", help="(default: all cores and 3/8 of them, twice)")
     add("--global-batch-size", type=int, default=245_760)
+    add("--split-count", type=int, help="a multiple of all world sizes avoids the exchange")
     add("--checkpoint-interval", type=int, default=20)
     add("--erased-rows", type=int, default=10_000)
     add("--hosts", nargs="+", default=["127.0.0.1"])
     add("--host-index", type=int, default=0)
-    add("--port", type=int, help="this one and the next must be free on the first host")
+    add("--port", type=int, help="a free one of the first host")
     arguments = parser.parse_args()
     if len(arguments.hosts) > 1 and not (arguments.location and arguments.port):
         parser.error("several --hosts require --location and --port")
@@ -91,6 +94,7 @@ class Lifecycle:
         self._decode_seconds, self._encode_seconds = self._corpus.measure_codec_seconds()
         self._rows: list[list] = []
         self._cpu_seconds: dict[str, float] = {}
+        self._task_bytes: dict[str, Counter[str]] = {}
 
     def run_phases(self) -> None:
         corpus, cpu_seconds = self._corpus, self._cpu_seconds
@@ -119,8 +123,8 @@ class Lifecycle:
             scaled = {name: cpu_seconds[name] for name in ("Build", "Epoch", "Append 1%", "verify")}
             row_bytes = len(corpus.encode_rows(np.array([0])))
             report.print_extrapolation(scaled, corpus.row_count, row_bytes)
-            share = cpu_seconds["Build with kills"] / cpu_seconds["Build"] - 1
-            print(f"\nPASSED. The kills added {share:.1%} to the build's CPU time.")
+            report.print_repeated_work(*map(self._task_bytes.get, ("Build", "Build with kills")))
+            print("PASSED")
 
     def _list_own_ranks(self, count: int) -> range:
         return range(self._arguments.host_index, count, self._host_count)
@@ -131,13 +135,16 @@ class Lifecycle:
         variables = {"EXACTSTREAM_HOST": host, "EXACTSTREAM_RUN_ID": f"phase-{len(self._rows)}"}
         return PhaseRunner({"WORLD_SIZE": str(world_size), "OPENBLAS_NUM_THREADS": "1"} | variables)
 
-    def _finish_phase(self, name: str, runner: PhaseRunner, min_cpu_seconds: float) -> float:
-        """Exchange the hosts' measurements, and return the phase's duration."""
-        names = [f"usage/{len(self._rows)}-{index}" for index in range(self._host_count)]
-        data = msgspec.json.encode(runner.get_usage())
-        self._store.write_object(names[self._arguments.host_index], data)
+    def _exchange_values(self, kind: str, value: object, value_type: type) -> list:
+        """Return every host's `value`."""
+        names = [f"{kind}/{len(self._rows)}-{index}" for index in range(self._host_count)]
+        self._store.write_object(names[self._arguments.host_index], msgspec.json.encode(value))
         self._barrier.wait()
-        machines = [msgspec.json.decode(self._store.read_object(n), type=PhaseUsage) for n in names]
+        return [msgspec.json.decode(self._store.read_object(n), type=value_type) for n in names]
+
+    def _finish_phase(self, name: str, runner: PhaseRunner, min_cpu_seconds: float) -> float:
+        """Add a row to the table, and return the phase's duration."""
+        machines = self._exchange_values("usage", runner.get_usage(), PhaseUsage)
         self._cpu_seconds[name] = report.count_cpu_seconds(machines)
         self._rows.append(report.describe_phase(name, machines, min_cpu_seconds, self._cores))
         if self._is_first:
@@ -165,8 +172,10 @@ class Lifecycle:
         ]
         command += ["--key-columns", "uid"] * (not arguments.no_key_columns)
         kill_count = max(1, round(count * arguments.killed_share)) if kill_seconds else 0
-        with self._start_phase(count) as runner, tempfile.TemporaryFile() as output:
-            start_rank = partial(runner.start_rank, arguments=command, stdout=output)
+        (task_log := arguments.directory / "tasks").write_bytes(b"")
+        options = {"module": builder.__name__, "stdout": subprocess.DEVNULL}
+        with self._start_phase(count) as runner:
+            start_rank = partial(runner.start_rank, arguments=[task_log, *command], **options)
             for rank in self._list_own_ranks(count):
                 start_rank(rank)
             for number in range(kill_count):
@@ -176,6 +185,8 @@ class Lifecycle:
                     if number != kill_count // 2:
                         start_rank(rank)
             runner.wait_for_exit()
+            counts = self._exchange_values("tasks", builder.count_task_bytes(task_log), dict)
+            self._task_bytes[name] = sum(map(Counter, counts), Counter())
             codec_seconds = self._decode_seconds + self._encode_seconds
             return self._finish_phase(name, runner, row_count * codec_seconds)
 
@@ -185,11 +196,12 @@ class Lifecycle:
         world_sizes = arguments.world_sizes or [self._cores, max(1, self._cores * 3 // 8)] * 2
         step_count = self._corpus.row_count // arguments.global_batch_size
         for number, world_size in enumerate(world_sizes, 1):
-            port = arguments.port + 1 if arguments.port else find_free_port()
+            port = self._exchange_values("port", find_free_port(), int)[0]
             command = ["consume", self._index, "--log-directory", self._logs, "--log-level=error"]
             command += ["--checkpoint-location", f"{self._location}/checkpoints"]
             command += ["--checkpoint-interval", arguments.checkpoint_interval]
             command += ["--global-batch-size", arguments.global_batch_size]
+            command += ["--split-count", arguments.split_count] * bool(arguments.split_count)
             command += ["--barrier", f"{arguments.hosts[0]}:{port}"]
             if is_killed := number < len(world_sizes):
                 command += [

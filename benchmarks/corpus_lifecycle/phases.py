@@ -48,8 +48,8 @@ class PhaseRunner(ExitStack):
     def seconds(self) -> float:
         return time.monotonic() - self._start_time
 
-    def start_rank(self, rank: int, arguments: list, **options) -> None:
-        command = [sys.executable, "-m", "exactstream", *map(str, arguments)]
+    def start_rank(self, rank: int, arguments: list, module="exactstream", **options) -> None:
+        command = [sys.executable, "-m", module, *map(str, arguments)]
         environment = self._environment | {"RANK": str(rank)}
         self._processes[rank] = subprocess.Popen(
             command, env=environment, process_group=0, **options

@@ -1,5 +1,7 @@
 """Prints where the time of each phase went."""
 
+from collections import Counter
+
 import numpy as np
 
 from benchmarks.corpus_lifecycle.phases import PhaseUsage, RankUsage
@@ -57,6 +59,13 @@ def print_time_table(rows: list[list], cores: int) -> None:
         f"On {cores} cores. The limit is the time of zstd and msgspec alone; MiB is per process."
     )
     print_table(title, _HEADER, rows)
+
+
+def print_repeated_work(undisturbed: Counter[str], disturbed: Counter[str]) -> None:
+    """CPU time cannot show it, since a core is faster while its neighbors are idle."""
+    shares = (f"{kind} {disturbed[kind] / count - 1:.1%}" for kind, count in undisturbed.items())
+    total_share = disturbed.total() / undisturbed.total() - 1
+    print(f"\nRepeated work, by the tasks' bytes: {total_share:.1%} ({', '.join(shares)})")
 
 
 def print_extrapolation(cpu_seconds: dict[str, float], row_count: int, row_bytes: int) -> None:

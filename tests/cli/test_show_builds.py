@@ -1,6 +1,6 @@
-"""`show --row` in an index location with several builds."""
+"""`show --row` and `show --file` in an index location with several builds."""
 
-from exactstream import Loader, Source, build_index
+from exactstream import Loader, Source, build_index, remove_copies
 from tests.support.jsonl_files import encode_rows, write_files
 from tests.support.loader_jobs import create_corpus
 from tests.support.progress import save_progress
@@ -35,3 +35,18 @@ def test_filter_applies_to_a_named_source_and_an_unknown_name_is_refused(tmp_pat
     assert cli.get_json(*command, "--filter", "operator:not_")["is_filtered"]
     for option in ("--source-filter", "--source-transform"):
         assert "named 'wbe'" in cli.get_error(*command, option, "wbe", "operator:not_")
+
+
+def test_file_has_the_row_ids_of_the_selected_build(tmp_path, cli):
+    def add_file(name, row_count):
+        write_files(tmp_path / "data", {name: encode_rows([{name: i} for i in range(row_count)])})
+        return build_index(tmp_path / "data", index, always_copy=True).fingerprint
+
+    index = tmp_path / "index"
+    old_fingerprint, fingerprint = add_file("m.jsonl", 10), add_file("a.jsonl", 7)
+    remove_copies(index, row_ids=[8, 9], fingerprint=fingerprint)
+    file = cli.get_json("show", index, "--file", tmp_path / "data/m.jsonl")
+    assert (file["first_row_id"], file["row_count"], file["erased_row_count"]) == (7, 10, 2)
+    old_build = ["--fingerprint", old_fingerprint]
+    assert " 0:10 " in cli.get_text("show", index, "--file", "m.jsonl", *old_build)
+    assert "'a.jsonl'" in cli.get_error("show", index, "--file", "a.jsonl", *old_build)

@@ -116,14 +116,14 @@ def test_paused_call_is_overtaken_and_restores_no_row_of_a_later_takedown(
 
 def test_single_rows_cost_only_their_blocks(bucket, monkeypatch):
     index_location, frames = create_index(bucket.url, text_bytes=2000), set()
-    decode_block = blocks.decode_block
+    decode_block = blocks.DecodedBlock
 
     def record_frame(frame, row_count):
         frames.add(bytes(frame))
         return decode_block(frame, row_count)
 
     with monkeypatch.context() as patch:
-        patch.setattr(blocks, "decode_block", record_frame)
+        patch.setattr(blocks, "DecodedBlock", record_frame)
         patch.setattr("exactstream.storage.remote.RemoteStore.upload_file", None)
         remove_copies(index_location, row_ids=[5, 7000])
     assert len(frames) == 4  # Two blocks, each before and after.

@@ -34,7 +34,7 @@ from exactstream.index.file_table import (
 from exactstream.index.matched_rows import load_inherited_values
 from exactstream.index.pages import LoadedPage
 from exactstream.index.row_selection import IDENTITY_MAP, ExcludedRows, RowSelection
-from exactstream.index.shuffled.blocks import decode_block
+from exactstream.index.shuffled.blocks import DecodedBlock
 from exactstream.index.shuffled.reader import CopyReader, create_tombstone_error
 from exactstream.index.subsets import select_earlier_rows, select_subset
 from exactstream.order.ragged import expand_ranges
@@ -460,7 +460,7 @@ class Index:
             return None
         (payload,) = self.fetch_blocks([block])
         if self.copy_reader:
-            if (data := decode_block(payload[0], block.row_count)[0][row_order[0]]) is None:
+            if (data := DecodedBlock(payload[0], block.row_count).get_row(row_order[0])) is None:
                 raise create_tombstone_error(file.path)
             line = extract_copied_line(data)
         else:

@@ -6,6 +6,7 @@ of a location without a log.
 
 from collections.abc import Collection, Mapping
 from contextlib import suppress
+from functools import lru_cache
 
 from msgspec.structs import replace
 from xxhash import xxh3_64_hexdigest
@@ -21,6 +22,8 @@ Tombstones = Mapping[int, RowRanges]
 """By file ID, the indices of the file's erased rows."""
 
 _MIRROR_NAMES = (layout.TOMBSTONES_NAME, f"{layout.TOMBSTONES_NAME}-backup")
+# The list is read again for each object of a group, which has up to 1,024 files.
+_decode_rows = lru_cache(maxsize=2048)(RowRanges.decode)
 
 
 def read_tombstones(
@@ -86,7 +89,7 @@ def merge_tombstones(first: Tombstones, second: Tombstones) -> dict[int, RowRang
 def _decode_list(data: bytes, file_ids: Collection[int] | None) -> dict[int, RowRanges]:
     encoded_rows = layout.decode_object(data, dict[int, bytes], layout.TOMBSTONES_NAME)
     selected_ids = encoded_rows if file_ids is None else encoded_rows.keys() & file_ids
-    return {file_id: RowRanges.decode(encoded_rows[file_id]) for file_id in selected_ids}
+    return {file_id: _decode_rows(encoded_rows[file_id]) for file_id in selected_ids}
 
 
 def _read_recorded_list(store: Store, state: IndexState) -> bytes:

@@ -8,7 +8,7 @@ follows the header instead.
 
 import io
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import IO
 
 import numpy as np
@@ -17,6 +17,7 @@ from xxhash import xxh3_64_intdigest
 
 from exactstream.errors import DataError
 from exactstream.formats.base import Buffer, IntArray
+from exactstream.order.shuffle import compute_offsets
 from exactstream.storage import Store
 
 TABLE_BYTES_PER_ROW = 12  # The number of the row's file in the group, its index there, its size.
@@ -36,20 +37,10 @@ def create_compressor() -> zstandard.ZstdCompressor:
     return zstandard.ZstdCompressor(compression_params=parameters)
 
 
-def encode_block(
-    rows: Sequence[bytes | None],
-    table: IntArray,
-    seed: int,
-    compressor: zstandard.ZstdCompressor,
-) -> bytes:
-    """`table` has the file numbers, the row indices and the sizes. A tombstone's row is None."""
-    return encode_content(b"".join(filter(None, rows)), table, seed, compressor)
-
-
 def encode_content(
     content: Buffer, table: IntArray, seed: int, compressor: zstandard.ZstdCompressor
 ) -> bytes:
-    """Like `encode_block`, for the concatenated rows."""
+    """`content` has the concatenated rows, and `table` their file numbers, indices and sizes."""
     head = table.astype("<u4").tobytes()
     stream = compressor.compressobj(len(head) + len(content))
     # Separate entropy codes for the table make a block of short rows 1.4% smaller.
@@ -78,16 +69,35 @@ def extract_frame(
     return frame if xxh3_64_intdigest(frame, seed) == checksum else None
 
 
-def decode_block(frame: Buffer, row_count: int) -> tuple[list[bytes | None], IntArray]:
-    """Return the first two arguments of `encode_block`."""
-    body = io.BytesIO(zstandard.decompress(frame))
-    table = np.frombuffer(body.read(TABLE_BYTES_PER_ROW * row_count), "<u4").reshape(3, row_count)
-    rows = [None if size == TOMBSTONE_SIZE else body.read(size) for size in table[2].tolist()]
-    return rows, table.astype(np.int64)
+class DecodedBlock:
+    """A frame's rows. `table` is as for `encode_content`."""
+
+    def __init__(self, frame: Buffer, row_count: int) -> None:
+        self._body = zstandard.decompress(frame)
+        table = np.frombuffer(self._body, "<u4", 3 * row_count)
+        self.table: IntArray = table.reshape(3, row_count).astype(np.int64)
+        self.is_erased = self.table[2] == TOMBSTONE_SIZE
+        self._offsets = table.nbytes + compute_offsets(np.where(self.is_erased, 0, self.table[2]))
+
+    def get_row(self, index: int) -> bytes | None:
+        """Return None for a tombstone."""
+        start, stop = self._offsets[index : index + 2].tolist()
+        return None if self.is_erased[index] else self._body[start:stop]
+
+    def encode_without_rows(
+        self, indices: IntArray, seed: int, compressor: zstandard.ZstdCompressor
+    ) -> bytes:
+        """Return the block with a tombstone at each of the ascending `indices`."""
+        table = self.table.copy()
+        table[2, indices] = TOMBSTONE_SIZE
+        starts = self._offsets[np.append(0, indices + 1)].tolist()
+        stops = self._offsets[np.append(indices, -1)].tolist()
+        content = b"".join(map(self._body.__getitem__, map(slice, starts, stops)))
+        return encode_content(content, table, seed, compressor)
 
 
 def replace_block(file: IO[bytes], start: int, old_block: bytes, new_block: bytes) -> None:
-    """Overwrite the block at offset `start` of an object with a result of `encode_block`."""
+    """Overwrite the block at offset `start` of an object with a result of `encode_content`."""
     file.seek((old_offsets := _locate_moved_frame(old_block)).start)
     file.write(bytes(len(old_offsets)))
     if len(new_block) > len(old_block):

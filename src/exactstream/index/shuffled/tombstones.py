@@ -34,13 +34,12 @@ class StoredRow(NamedTuple):
     content: bytes
 
 
-class _DecodedBlock(NamedTuple):
+class _SelectedBlock(NamedTuple):
     start: int
     data: bytes
     seed: int
-    contents: list[bytes | None]
-    row_table: IntArray
-    selected: list[int]  # Indices into `contents`.
+    rows: blocks.DecodedBlock
+    indices: IntArray
 
 
 def locate_file_rows(files: Sequence[IndexedFile], rows: Tombstones) -> RowRanges:
@@ -126,9 +125,10 @@ class GroupObjects:
         editor, table = opened
         with editor:
             for block in self._select_blocks(store, object_number, editor.read_range, table, rows):
-                for i in block.selected:
-                    number, row_index, _ = block.row_table[:, i].tolist()
-                    yield StoredRow(self.files[number].file_id, row_index, block.contents[i] or b"")
+                for i in block.indices.tolist():
+                    number, row_index, _ = block.rows.table[:, i].tolist()
+                    content = block.rows.get_row(i) or b""
+                    yield StoredRow(self.files[number].file_id, row_index, content)
 
     def _open_object(
         self, store: Store, object_number: int, rows: RowRanges, limit: threading.Semaphore
@@ -182,7 +182,7 @@ class GroupObjects:
         read_range: _ReadRange,
         table: IntArray,
         rows: RowRanges,
-    ) -> Iterator[_DecodedBlock]:
+    ) -> Iterator[_SelectedBlock]:
         """Yield the blocks that hold the content of any of `rows`. No other block is read."""
         if not rows.row_count:
             return
@@ -205,25 +205,22 @@ class GroupObjects:
                 raise blocks.create_copy_damage_error(store, name)
             if (frame := blocks.extract_frame(block, seed, read_range)) is None:
                 raise blocks.create_copy_damage_error(store, name, start)
-            contents, row_table = blocks.decode_block(frame, row_count)
+            row_table = (decoded := blocks.DecodedBlock(frame, row_count)).table
             is_selected = rows.contains_rows(self.file_offsets[row_table[0]] + row_table[1])
             if is_selected.sum() != expected_counts[index]:  # The block names its own rows.
                 raise DataError(
                     f"the block at byte {start} of {store.location}/{name} has other rows than its "
                     "group's manifest gives it; delete the object and build the index again"
                 )
-            selected = [i for i in is_selected.nonzero()[0].tolist() if contents[i] is not None]
-            if selected:
-                yield _DecodedBlock(start, block, seed, contents, row_table, selected)
+            if len(indices := np.flatnonzero(is_selected & ~decoded.is_erased)):
+                yield _SelectedBlock(start, block, seed, decoded, indices)
 
 
-def _erase_rows(file: IO[bytes], selected_blocks: Iterator[_DecodedBlock]) -> bool:
+def _erase_rows(file: IO[bytes], selected_blocks: Iterator[_SelectedBlock]) -> bool:
     """Rewrite the blocks of the object in `file`. Return whether there were any."""
     compressor, is_changed = blocks.create_compressor(), False
     for block in selected_blocks:
-        for index in block.selected:
-            block.contents[index], block.row_table[2, index] = None, blocks.TOMBSTONE_SIZE
-        data = blocks.encode_block(block.contents, block.row_table, block.seed, compressor)
+        data = block.rows.encode_without_rows(block.indices, block.seed, compressor)
         blocks.replace_block(file, block.start, block.data, data)
         is_changed = True
     return is_changed
