@@ -94,6 +94,8 @@ class QuorumBatches:
             self._quorum = self._get_quorum()
             try:
                 return self._take_batch()
+            except _InitialSyncError:
+                manager.should_commit()
             except (GroupError, StopIteration) as error:
                 self._expected_membership = None
                 manager.report_error(error)
@@ -110,17 +112,17 @@ class QuorumBatches:
         """Two all-reduces reach every process of the quorum, including those without a batch."""
         manager, batch, error = self._manager, None, None
         index, count = manager.participating_rank(), manager.num_participants()
-        # With `init_sync` and an asynchronous quorum, some ranks of step 0 do not participate.
         is_participating, step = manager.is_participating(), manager.current_step()
         has_changed = (index, count, step) != self._expected_membership
-        votes = [has_changed, secrets.randbits(40), *(other == index for other in range(count))]
-        (change_count, group_id, *flags), position = self._sum_over_job(
-            votes, self._position if index == 0 else None
+        (change_count, group_id, process_count), position = self._sum_over_job(
+            [has_changed, secrets.randbits(40), 1], self._position if index == 0 else None
         )
-        indices, has_ended = [other for other, flag in enumerate(flags) if flag], False
+        if process_count < count * self._process_count:
+            raise _InitialSyncError
+        has_ended = False
         try:
             if is_participating and change_count:
-                self._join_group(group_id, indices.index(index), len(indices))
+                self._join_group(group_id, index, count)
             batch = next(self._loader) if is_participating else None
         except StopIteration:
             has_ended = True
@@ -131,7 +133,7 @@ class QuorumBatches:
         try:
             (failure_count, end_count), next_position = self._sum_over_job(
                 [error is not None, has_ended],
-                batch.next_position if batch is not None and index == indices[0] else None,
+                batch.next_position if batch is not None and index == 0 else None,
             )
         except GroupError as group_error:
             raise error or group_error from None
@@ -140,7 +142,7 @@ class QuorumBatches:
         if end_count:
             raise StopIteration
         self._pending = (step + 1, next_position)
-        self._expected_membership = (index, count, step + 1) if len(indices) == count else None
+        self._expected_membership = (index, count, step + 1)
         self.gradient_scale = count * self._world_size
         return batch
 
@@ -185,6 +187,13 @@ class QuorumBatches:
                 raise RuntimeError(
                     f"a heal has left this replica group at steps {steps}; restart it"
                 )
+
+
+class _InitialSyncError(Exception):
+    """With `init_sync` and an asynchronous quorum, torchft drops most gradients of its step 0.
+
+    That step is therefore committed without a batch, and without a step of the optimizer.
+    """
 
 
 class _DivergenceError(GroupError):

@@ -12,6 +12,7 @@ from typing import Any
 from exactstream.ipc.rpc import copy_error
 from exactstream.order.events import PlannerEvent
 from exactstream.order.state import JobState
+from exactstream.pipeline.hung_reads import HungReadCheck
 from exactstream.pipeline.pipeline import Pipeline
 from exactstream.pipeline.records import encode_step
 from exactstream.pipeline.row_requests import transform_requested_rows
@@ -129,13 +130,14 @@ class _OwnerPipeline(Pipeline):
         self.has_ended = False
         self.status = PipelineStatus()
         self._group = group
+        self._hung_reads = HungReadCheck(settings.indexes.values())
         self._lock = threading.Lock()
         self._batch_size = max(settings.job.batch_sizes)
         self._built_item = self.boundary.item_number
         self._window = self._refill_window = _NO_WINDOW
         self._held_steps: deque[tuple[int, int, Any]] = deque()  # With their ranges of items.
         self._totals: deque[tuple[int, int, int]] = deque([(self._built_item, 0, 0)])
-        self._starvation_time = time.monotonic()  # Infinite while no consumer can be waiting.
+        self._starvation_time = time.monotonic()  # Infinite while no offer can wait for it.
 
     def set_window(self, window: OwnerWindow) -> None:
         with self._lock:
@@ -157,6 +159,11 @@ class _OwnerPipeline(Pipeline):
     def _has_more_steps(self) -> bool:
         return self._built_item < self._window.stop_item and super()._has_more_steps()
 
+    def _check_hung_reads(self) -> None:
+        seconds = (now := time.monotonic()) - self._starvation_time
+        if error := self._hung_reads.find_error(seconds, self.find_blocking_read):
+            self.report_read_timeout(error, now)
+
     def _advance_rounds(self, now: float) -> None:
         window, steps = self._refill_window, self._unreleased_steps
         while steps and steps[0][0].item_number <= window.consumed_item:
@@ -171,7 +178,7 @@ class _OwnerPipeline(Pipeline):
                 steps.append(entry[2])
         if steps:
             self._send_output(steps)
-        is_starved = self._built_item < window.consumed_item + self._batch_size
+        is_starved = self._built_item < window.offer_stop_item + self._batch_size
         self._starvation_time = min(self._starvation_time, time.monotonic()) if is_starved else inf
 
     # The methods of `PipelineOutput`.
@@ -206,6 +213,6 @@ class _OwnerPipeline(Pipeline):
         return inf
 
     def report_read_timeout(self, error: Exception, start_time: float) -> None:
-        """Until a consumer waits for the read, the store may recover in time."""
+        """Until an offer waits for the read, the store may recover in time."""
         if self._starvation_time <= start_time:
             self._send_output(PipelineFailure(self._built_item, copy_error(error)))

@@ -233,6 +233,10 @@ class Pipeline:
         while not self._has_stopped.wait(_BLOCKED_SECONDS):
             if time.monotonic() > self._wake_time + _BLOCKED_SECONDS:
                 flush_progress()
+            self._check_hung_reads()
+
+    def _check_hung_reads(self) -> None:
+        """A `StepQueue` does this itself, while its consumer waits."""
 
     def _end_steps(self, error: BaseException | None) -> None:
         self._is_waiting_for_planner = False

@@ -37,6 +37,7 @@ _PLANNED_ROW_COUNT = 16_384  # Planned ahead of the demand, to amortize the cost
 _MIN_PLANNED_QUEUE_ROWS = 16
 # The step log then outlasts a store outage of 60 s, although refills and segments lag behind.
 _OWNER_RESULT_SECONDS = 80.0
+_OWNER_TASK_SECONDS = 0.03  # A new ownership's first rows wait for the tasks of the others.
 _RESUME_BLOCK_SECONDS = 5.0  # The training time that a checkpoint's resume blocks cover.
 _RESUME_BLOCK_UPDATE_COUNT = 5  # How often they are recomputed within that time.
 
@@ -86,6 +87,9 @@ class Scheduler:
         self.cache = self._plan.cache
         self._limits = PrefetchLimits(self._plan, settings.prefetch_rows, settings.has_transform)
         self._depth = self._limits.depth
+        if settings.split_ids is not None:
+            self._depth.min_result_seconds = _OWNER_RESULT_SECONDS
+            self._limits.max_task_seconds = _OWNER_TASK_SECONDS
         self._rank_share = len(self.sequencer.split_ids) / self.sequencer.split_count
         rank = split_ids[0] % count if split_ids else 0
         self.read_policy = ReadPolicy(
@@ -162,7 +166,6 @@ class Scheduler:
         stop_item = min(window.offer_stop_item + max_batch_size, window.stop_item)
         self._window, self._offered_item_count = window, stop_item - first_item
         self._max_item_count = window.stop_item - first_item + max_batch_size
-        self._depth.min_result_seconds = _OWNER_RESULT_SECONDS
         step_count = int(self._window_step_count)
         consumed_count = min(consumed_count, self._get_built_item() - first_item)
         self.demand_steps(
@@ -250,6 +253,7 @@ class Scheduler:
         ready_step_count = queued_step_count + sequencer.count_unconfirmed_slots() // batch_size
         is_required = ready_step_count <= REQUIRED_STEP_COUNT or self._lacks_offers
         is_required |= self._has_new_positions
+        is_offer_blocked = self._lacks_offers and not sequencer.count_unconfirmed_slots()
         demand = ReadDemand(
             consumed_item_count=self._consumed_item_count,
             demanded_deadline=demanded_deadline,
@@ -262,7 +266,7 @@ class Scheduler:
             unopened_bytes=max(0, open_bytes - self.cache.byte_counts[[OPEN, EXTRACTED]].sum()),
             stored_bytes_per_lane=stored_bytes / max(1, plan.lane_counts.sum()),
             is_read_ahead_allowed=self._limits.is_read_ahead_allowed,
-            is_starved=self._has_untaken_demands and not ready_step_count,
+            is_starved=self._has_untaken_demands and (not ready_step_count or is_offer_blocked),
             has_high_latency=self._limits.has_high_latency,
         )
         return self.read_policy.take_requests(demand, now)

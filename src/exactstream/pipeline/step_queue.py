@@ -9,14 +9,13 @@ from collections.abc import Sequence
 from queue import Empty, SimpleQueue
 from typing import Any, NamedTuple, Protocol
 
-from exactstream.errors import StorageError
 from exactstream.order.events import AuditorEvent, PlannerEvent
 from exactstream.order.state import BlockRecords, JobState
 from exactstream.order.steps import Step, StepBoundary, compute_release_round
+from exactstream.pipeline.hung_reads import HungReadCheck
 from exactstream.pipeline.pending_batch import PendingBatch
 from exactstream.pipeline.refill_timer import RefillTimer
 from exactstream.pipeline.settings import PipelineSettings
-from exactstream.storage.posix import PosixStore
 from exactstream.storage.wait_clock import MAX_TICK_SECONDS
 
 REQUIRED_STEP_COUNT = 2  # Built whatever the limits, so that no rank can block another.
@@ -119,7 +118,7 @@ class StepQueue(ABC):
         self._taken = (0, 0.0, StepTotals())  # The step count, and the last's time and totals.
         self._wait_start_time = math.inf  # Of the consumer's wait for its next step.
         self._poll_time = self._hung_read_check_time = 0.0
-        self._hung_read_path = ""
+        self._hung_reads = HungReadCheck(settings.indexes.values())
         self._read_timeout: tuple[Exception, float] | None = None
         self._timer = RefillTimer()
 
@@ -263,24 +262,13 @@ class StepQueue(ABC):
         self._poll_time = now
         if now >= self._hung_read_check_time:
             self._hung_read_check_time = now + _HUNG_READ_CHECK_SECONDS
-            self._report_hung_read(now)
+            if error := self._hung_reads.find_error(
+                now - self._wait_start_time, self.find_blocking_read
+            ):
+                self.report_read_timeout(error, now)
         # A read thread may have reported its error before a pause was subtracted above.
         if self._read_timeout and self._wait_start_time <= self._read_timeout[1]:
             raise self._read_timeout[0]
-
-    def _report_hung_read(self, now: float) -> None:
-        """Report a blocked system call. After a pause any read is old, so it must be seen twice."""
-        previous_path, self._hung_read_path = self._hung_read_path, ""
-        stores = (store for index in self._settings.indexes.values() for store in index.stores)
-        watchdog = next((s.watchdog for s in stores if isinstance(s, PosixStore)), None)
-        if not watchdog or now - self._wait_start_time < watchdog.timeout_seconds:
-            return
-        read_seconds, path = self.find_blocking_read() or (0.0, "")
-        if read_seconds >= watchdog.timeout_seconds and path.startswith("/"):
-            self._hung_read_path = path
-            if path == previous_path:
-                error = StorageError(f"cannot read {path}: {watchdog.timeout_message}")
-                self.report_read_timeout(error, now)
 
     def _count_built_steps(self) -> int:
         return max(self.get_status().step_count, self._added_step_count)

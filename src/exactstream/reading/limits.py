@@ -35,6 +35,7 @@ class PrefetchLimits:
         self.task_row_count = 2 * max(1, len(plan.sequencer.split_ids))
         self.has_high_latency = False
         self.row_share = 1.0
+        self.max_task_seconds = _MAX_TASK_SECONDS
         self._plan = plan
         self._prefetch_rows = prefetch_rows
         is_plain = not (has_transform or plan.packing)
@@ -88,7 +89,9 @@ class PrefetchLimits:
         weight = min(0.25, row_count / self.task_row_count) if self._result_bytes else 1.0
         self._row_seconds += weight * (seconds / row_count - self._row_seconds)
         self._result_bytes += weight * (result_bytes - self._result_bytes)
-        max_seconds = _MAX_TASK_SECONDS if self.depth.step_count >= 2 else _MAX_FIRST_TASK_SECONDS
+        max_seconds = (
+            self.max_task_seconds if self.depth.step_count >= 2 else _MAX_FIRST_TASK_SECONDS
+        )
         limit = min(
             self.task_row_count + row_count,
             _MAX_TASK_ROW_COUNT,
