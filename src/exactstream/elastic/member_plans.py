@@ -205,6 +205,8 @@ class PlanQueue:
         depth, previous = self._depth.choose_depth(self._taken_count), self._consumption
         stop_step = max(previous.stop_step, self._planned_step + depth - len(self._untaken_steps))
         new_step_count = stop_step - previous.stop_step if not self._end else 0
-        if max(new_step_count, self.position.step - previous.step) >= -(-depth // _REFILL_DIVISOR):
+        taken_count = self.position.step - previous.step
+        is_drained = taken_count and not self._untaken_steps  # An owner's error is then raised.
+        if is_drained or max(new_step_count, taken_count) >= -(-depth // _REFILL_DIVISOR):
             self._consumption = Consumption(self.position.step, stop_step)
             self._send_request(self._consumption)

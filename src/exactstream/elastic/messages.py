@@ -335,6 +335,7 @@ class Window(Message, frozen=True):
     released_item: int  # No consumer asks for an earlier one.
     consumed_item: int  # The fastest consumer's position, from which the prefetch is measured.
     offer_stop_item: int
+    step_item_count: int = 0  # What a consumer's next step needs.
 
 
 WorkerMessage = (

@@ -258,7 +258,7 @@ class OwnerSet:
         else:
             window = window if window.offer_stop_item else Window(0, start_item, start_item)
             items = (start_item, window.consumed_item, window.offer_stop_item, ownership.stop_bound)
-            ownership.pipeline.set_window(OwnerWindow(*items))
+            ownership.pipeline.set_window(OwnerWindow(*items, window.step_item_count))
 
     def _end_ownership(self, number: int) -> None:
         self._ownerships.pop(number).pipeline.close()

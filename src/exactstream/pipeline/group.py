@@ -137,7 +137,7 @@ class _OwnerPipeline(Pipeline):
         self._window = self._refill_window = _NO_WINDOW
         self._held_steps: deque[tuple[int, int, Any]] = deque()  # With their ranges of items.
         self._totals: deque[tuple[int, int, int]] = deque([(self._built_item, 0, 0)])
-        self._starvation_time = time.monotonic()  # Infinite while no offer can wait for it.
+        self._starvation_time = time.monotonic()  # Infinite while no consumer can be waiting.
 
     def set_window(self, window: OwnerWindow) -> None:
         with self._lock:
@@ -178,7 +178,8 @@ class _OwnerPipeline(Pipeline):
                 steps.append(entry[2])
         if steps:
             self._send_output(steps)
-        is_starved = self._built_item < window.offer_stop_item + self._batch_size
+        awaited_item = window.consumed_item + window.step_item_count
+        is_starved = self._built_item < awaited_item + self._batch_size
         self._starvation_time = min(self._starvation_time, time.monotonic()) if is_starved else inf
 
     # The methods of `PipelineOutput`.
@@ -213,6 +214,6 @@ class _OwnerPipeline(Pipeline):
         return inf
 
     def report_read_timeout(self, error: Exception, start_time: float) -> None:
-        """Until an offer waits for the read, the store may recover in time."""
+        """Until a consumer waits for the read, the store may recover in time."""
         if self._starvation_time <= start_time:
             self._send_output(PipelineFailure(self._built_item, copy_error(error)))

@@ -53,6 +53,7 @@ class OwnerWindow(NamedTuple):
     consumed_item: int
     offer_stop_item: int
     stop_item: float = math.inf
+    step_item_count: int = 0
 
     def is_due(self, start_item: int) -> bool:
         """Return whether the step that starts at `start_item` is offered."""

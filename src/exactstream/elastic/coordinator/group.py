@@ -170,7 +170,7 @@ class Group:
         has_planned = self.checkpoints.are_samples_stored and self.stream.advance()
         self._pass_reports(now)
         self.checkpoints.advance(now)
-        if self.stream.is_blocked:
+        if self.stream.is_blocked and self.stream.is_drained:  # The earlier steps come first.
             awaited_item = self._cutter.position.item_number + self._cutter.count_awaited_items()
             if failure := self.production.dealer.find_failure(awaited_item):
                 raise failure.error.to_error()

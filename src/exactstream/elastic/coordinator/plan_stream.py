@@ -54,9 +54,16 @@ class PlanStream:
     def end_step(self) -> int | None:
         return self._delivered_position.step if self._has_sent_end else None
 
+    @property
+    def is_drained(self) -> bool:
+        """Whether a consumer has taken all planned steps."""
+        return self._consumed_step >= self._delivered_position.step
+
     def add_consumption(self, member: int, consumption: Consumption) -> None:
         self.consumed_steps[member] = consumption.step
-        self._consumed_step = max(self._consumed_step, consumption.step)
+        if consumption.step > self._consumed_step:
+            self._consumed_step = consumption.step
+            self._is_window_due |= self.is_drained
         if consumption.stop_step > self._stop_step:
             self._stop_step, self._is_window_due = consumption.stop_step, True
 
@@ -125,7 +132,8 @@ class PlanStream:
             released_item = max(released_item - _KEPT_STEP_COUNT * batch_size, log.start_item)
             released_item = min(max(released_item, previous.released_item), released.item_number)
         consumed_item = self._find_position(self._consumed_step).item_number
-        self._production.set_window(Window(released_item, consumed_item, offer_stop_item), needed)
+        window = Window(released_item, consumed_item, offer_stop_item, cutter.count_awaited_items())
+        self._production.set_window(window, needed)
 
     def _find_position(self, step: int) -> Position:
         """Return the position before the first planned step from `step` on."""
