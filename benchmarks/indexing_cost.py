@@ -94,6 +94,11 @@ class Corpus:
         self.data_directory = directory / f"{name}-{gigabytes}"
         self.index_directory = directory / "index"
 
+    @property
+    def good_row_count(self) -> int:
+        row_count = FILE_COUNT * self._file_row_count
+        return row_count - len(range(7, row_count, BAD_ROW_STRIDE)) * (self.name != "wide")
+
     def create_row(self, row_id: int) -> dict | None:
         texts = cut_texts(self._document_directory, self._mean_length)
         if self.name != "wide" and row_id % BAD_ROW_STRIDE == 7:

@@ -98,5 +98,13 @@ def test_dry_run_predicts_a_build_and_writes_nothing(
         assert "Sampled 4 of" in cli.get_text(*command, "--dry-run")
         assert store.list_object_versions() == objects
     summary = cli.get_json(*command)
+    with closing(open_store(f"{location}/index")) as store:
+        summary["index_byte_count"] = sum(size for _, size in store.list_objects())
+    # The roots and their backups do not grow with this small sample.
+    assert estimate["index_byte_count"] == pytest.approx(summary["index_byte_count"], rel=0.4)
+    assert estimate["peak_byte_count"] == estimate["index_byte_count"]
+    staged = cli.get_json(*command, "--dry-run", "--max-temporary-bytes=0")
+    is_staged = staged["peak_byte_count"] > 1.3 * staged["index_byte_count"]
+    assert is_staged == is_compressed
     for key in ("file_count", "data_byte_count", "row_count", "sidecar_byte_count"):
         assert estimate[key] == pytest.approx(summary[key], rel=0.1)

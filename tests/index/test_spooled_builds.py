@@ -79,7 +79,7 @@ def test_index_depends_on_neither_temporary_space_nor_ranks_nor_processes(column
     if columns:  # Child processes lack the patch. Without it, an object is one batch.
         monkeypatch.setattr(writer, "MAX_BATCH_BYTES", MAX_BATCH_BYTES)
     else:
-        monkeypatch.setattr(groups, "_MAX_OBJECT_COUNT", 2)
+        monkeypatch.setattr(groups, "MAX_OBJECT_COUNT", 2)
     lines = encode_rows(ROWS[0]) + b'\r\n{"id": \r\n[]\n{"id": 1e999, "text": "\\ud800"}'
     corrupt = compress_gzip(lines + b"\n") + compress_gzip(lines)[:-8] + bytes(range(1, 9))
     write_files(Path("data"), {"a.jsonl": lines, "b.jsonl.gz": corrupt, "c.jsonl": b""})

@@ -58,7 +58,7 @@ def create_index(location, text_bytes=20, **options):
 def index_location(request, tmp_path, monkeypatch):
     """Its group has 20 objects."""
     monkeypatch.setattr(groups, "MAX_BATCH_BYTES", 20_000)
-    monkeypatch.setattr(groups, "_MAX_OBJECT_COUNT", 20)
+    monkeypatch.setattr(groups, "MAX_OBJECT_COUNT", 20)
     is_remote = request.param == "remote"
     return create_index(request.getfixturevalue("bucket").url if is_remote else tmp_path)
 

@@ -23,7 +23,7 @@ from exactstream.cli.output import (
     print_table,
 )
 from exactstream.cli.token_arguments import add_token_options, create_token_options
-from exactstream.estimation.index_cost import IndexEstimate, estimate_index
+from exactstream.estimation.index_cost import BuildResources, IndexEstimate, estimate_index
 from exactstream.index.build import IndexSummary, build_index, choose_scan_options
 from exactstream.index.listing import list_data_files
 from exactstream.index.selection import SelectionRequest
@@ -141,7 +141,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--dry-run",
         action="store_true",
-        help="estimate a first build's size and CPU time from a sample; writes only to TMPDIR",
+        help="estimate a first build's time and storage from a sample; writes only to TMPDIR",
     )
     add_token_options(parser)
     add_storage_options(parser, StorageOptions().retry_timeout_seconds)
@@ -155,7 +155,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         paths = _read_paths(arguments.paths_from, arguments.data_location)
     if arguments.dry_run:
         if rank == 0:
-            (print_json if arguments.json else _print_estimate)(_estimate_index(arguments, paths))
+            estimate = _estimate_index(arguments, paths, world_size)
+            (print_json if arguments.json else _print_estimate)(estimate)
         return 0
     with _show_progress() as report_progress:
         summary = build_index(
@@ -189,7 +190,9 @@ def run_command(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def _estimate_index(arguments: argparse.Namespace, paths: list[str] | None) -> IndexEstimate:
+def _estimate_index(
+    arguments: argparse.Namespace, paths: list[str] | None, world_size: int
+) -> IndexEstimate:
     storage, token_files = create_storage_options(arguments), create_token_options(arguments)
     with (
         closing(open_store(arguments.data_location, storage)) as data_store,
@@ -209,8 +212,9 @@ def _estimate_index(arguments: argparse.Namespace, paths: list[str] | None) -> I
             arguments.columns,
             arguments.key_columns,
         )
+        resources = BuildResources(world_size, arguments.processes, arguments.max_temporary_bytes)
         return estimate_index(
-            data_store, index_store, files, options, arguments.allow_damaged, storage
+            data_store, index_store, files, options, arguments.allow_damaged, storage, resources
         )
 
 
@@ -223,9 +227,12 @@ def _print_estimate(estimate: IndexEstimate) -> None:
     copy_label = "Shuffled copy" if estimate.has_shuffled_copy else "Seekable copies"
     rows = [
         ("Rows", f"{estimate.row_count:,}"),
-        ("Index", format_bytes(estimate.table_byte_count)),
         (copy_label, format_bytes(estimate.sidecar_byte_count)),
+        ("Whole index", format_bytes(estimate.index_byte_count)),
+        ("Peak in the index location", format_bytes(estimate.peak_byte_count)),
+        ("Peak in TMPDIR, per rank", format_bytes(estimate.temporary_byte_count)),
         ("CPU time", f"{estimate.cpu_seconds:,.0f} s ({estimate.cpu_seconds / 3600:,.2f} hours)"),
+        ("Duration", f"{estimate.wall_seconds:,.0f} s, if the stores keep up"),
     ]
     print_table([], rows)
 

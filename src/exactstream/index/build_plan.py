@@ -13,7 +13,6 @@ from exactstream.formats.registry import JSON_FORMATS, TOKEN_FORMATS
 from exactstream.index.file_identity import PreviousFiles, identify_files
 from exactstream.index.file_table import IndexedFile, ScanOptions
 from exactstream.index.index_log import IndexState
-from exactstream.index.kept_blocks import KeptBlocksTask
 from exactstream.index.listing import DataFile
 from exactstream.index.previous_build import DigestTask, PreviousBuild
 from exactstream.index.scan import ScannedFile, ScanTask, iterate_task_results
@@ -39,7 +38,7 @@ class BuildPlan(NamedTuple):
     replaced_key: str
     data_location: str
     files: Sequence[DataFile]
-    tasks: Sequence[ScanTask | KeptBlocksTask]
+    tasks: Sequence[ScanTask]
     options: ScanOptions
     allow_damaged: bool
     previous_build: PreviousBuild | None

@@ -29,7 +29,6 @@ from exactstream.index.file_identity import PreviousFiles, mark_ambiguous_files,
 from exactstream.index.file_table import FileTable, IndexedFile, RowMove
 from exactstream.index.group_builder import GroupBuilder, count_bytes
 from exactstream.index.index_log import read_index_log
-from exactstream.index.kept_blocks import KeptBlocksTask
 from exactstream.index.key_columns import InvalidKeyError
 from exactstream.index.key_join import JoinTask
 from exactstream.index.key_lookup import KeyLookup, LookupQuery, RunPhase
@@ -245,7 +244,7 @@ class RankBuilder:
     def _run_orphans(self, tasks: list[Task]) -> None:
         """Run unfinished tasks of other ranks."""
         plan, first, store = self.plan, tasks[0], self.index_store
-        if isinstance(first, ScanTask | KeptBlocksTask):
+        if isinstance(first, ScanTask):
             self._prepare_scan()
         with distributed.share_data_errors(plan, store, self.world_size, InvalidKeyError):
             if not (plan.group_lengths and isinstance(first, ScanTask | CopyTask)):

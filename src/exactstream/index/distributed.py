@@ -7,7 +7,7 @@ import re
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from itertools import accumulate, pairwise
-from typing import NamedTuple, cast
+from typing import NamedTuple
 
 from exactstream.errors import ConfigurationError, CoordinationError, DataError, format_message
 from exactstream.index.build_plan import BuildPlan
@@ -45,7 +45,7 @@ def _balance_loads(byte_counts: Sequence[int], world_size: int) -> list[int]:
 def assign_groups(plan: BuildPlan, world_size: int) -> list[list[Sequence[ScanTask]]]:
     """Return the tasks of each rank's groups."""
     bounds = pairwise(accumulate(plan.group_lengths, initial=0))
-    groups = [cast(Sequence[ScanTask], plan.tasks[start:stop]) for start, stop in bounds]
+    groups = [plan.tasks[start:stop] for start, stop in bounds]
     byte_counts = [sum(task.byte_count for task in group) for group in groups]
     assignments: list[list[Sequence[ScanTask]]] = [[] for _ in range(world_size)]
     for group, rank in zip(groups, _balance_loads(byte_counts, world_size), strict=True):

@@ -7,7 +7,7 @@ of all waves but the last a second time. See journal/build-speed.md.
 
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from exactstream.errors import DataError
 from exactstream.index.build_plan import BuildPlan, describe_files, set_copy_checksums
@@ -41,6 +41,24 @@ def count_bytes(groups: Iterable[Sequence[Task]]) -> int:
     return sum(task.byte_count for group in groups for task in group)
 
 
+def divide_waves(
+    groups: Sequence[Group], max_temporary_bytes: int, max_bytes: int | None = _MAX_WAVE_BYTES
+) -> list[list[Group]]:
+    limit = max_temporary_bytes // UNCOMPRESSED_SIZE_RATIO
+    waves, byte_count = list[list[Group]](), 0
+    for group in groups[::-1]:  # The last wave is the fullest.
+        byte_count += (group_byte_count := count_bytes([group]))
+        if not waves or byte_count > min(limit, max_bytes or limit):
+            waves.append([])
+            byte_count = group_byte_count
+        waves[-1].append(group)
+    return waves[::-1]
+
+
+def is_wave_staged(wave: Sequence[Group], max_temporary_bytes: int) -> bool:
+    return COMPRESSED_SIZE_RATIO * count_bytes(wave) >= max_temporary_bytes
+
+
 @dataclass
 class GroupBuilder:
     """Builds `groups`. One that exceeds `max_temporary_bytes` is staged in the index location.
@@ -69,7 +87,8 @@ class GroupBuilder:
         Without `keeps_rows`, a wave that is not copied is not spooled either.
         """
         is_copying = self.plan.previous_build is None
-        waves = self._divide_groups(self.groups, _MAX_WAVE_BYTES if is_copying else None)
+        max_bytes = _MAX_WAVE_BYTES if is_copying else None
+        waves = divide_waves(self.groups, self.max_temporary_bytes, max_bytes)
         copied_byte_count = sum(map(count_bytes, waves[: len(waves) - is_alone])) * is_copying
         pending_byte_count = count_bytes(map(self._list_pending_tasks, self.groups))
         self.runner.start_phase(
@@ -78,11 +97,12 @@ class GroupBuilder:
         for wave in waves:
             self.close()
             tasks = [task for group in wave for task in self._list_pending_tasks(group)]
-            if COMPRESSED_SIZE_RATIO * count_bytes(wave) >= self.max_temporary_bytes:
+            if is_wave_staged(wave, self.max_temporary_bytes):
                 self.runner.run_tasks(run_task, tasks, inputs)
             else:
                 is_spooled = is_copying or (keeps_rows and wave is waves[-1])
-                spool_tasks = [SpoolTask(task, self.plan.options.columns, "", 0) for task in tasks]
+                columns = self.plan.options.columns
+                spool_tasks = [SpoolTask(t.name, t.files, t.options, columns) for t in tasks]
                 self._run_spool_tasks(spool_tasks, wave if is_spooled else (), inputs)
             if is_copying and not (is_alone and wave is waves[-1]):
                 sources = self._plan_independent_groups(wave)
@@ -105,20 +125,9 @@ class GroupBuilder:
         is_spooled = [any(t.files[0].path in self._spool.files for t in g) for g in pending]
         spooled = [group for group, flag in zip(pending, is_spooled, strict=True) if flag]
         others = [group for group, flag in zip(pending, is_spooled, strict=True) if not flag]
-        for wave in [spooled, *self._divide_groups(others, _MAX_WAVE_BYTES)]:
+        for wave in [spooled, *divide_waves(others, self.max_temporary_bytes)]:
             self._copy_wave(wave, [own_sources[g[0].files[0].path] for g in wave], inputs)
             self.close()
-
-    def _divide_groups(self, groups: Sequence[Group], max_bytes: int | None) -> list[list[Group]]:
-        limit = self.max_temporary_bytes // UNCOMPRESSED_SIZE_RATIO
-        waves, byte_count = list[list[Group]](), 0
-        for group in groups[::-1]:  # The last wave is the fullest.
-            byte_count += (group_byte_count := count_bytes([group]))
-            if not waves or byte_count > min(limit, max_bytes or limit):
-                waves.append([])
-                byte_count = group_byte_count
-            waves[-1].append(group)
-        return waves[::-1]
 
     def _list_pending_tasks(self, group: Group) -> list[ScanTask]:
         return [task for task in group if task.name not in self.finished_names]
@@ -137,10 +146,10 @@ class GroupBuilder:
         if wave:
             ratio = self.max_temporary_bytes / max(1, count_bytes(wave)) - COMPRESSED_SIZE_RATIO
             tasks = [
-                task._replace(spool_path=self._spool.get_path(number), uncompressed_ratio=ratio)
+                replace(task, spool_path=self._spool.get_path(number), uncompressed_ratio=ratio)
                 for number, task in enumerate(tasks)
             ]
-        for results in self.runner.run_tasks(SpoolTask.compute_results, tasks, inputs):
+        for results in self.runner.run_tasks(SpoolTask.spool_files, tasks, inputs):
             self._spool.files.update(results)
 
     def _plan_independent_groups(self, wave: Sequence[Group]) -> list[GroupInput]:
@@ -171,9 +180,9 @@ class GroupBuilder:
             if not source.is_staged and self._list_copy_tasks([source]):
                 files, columns = {f.path: f for f in source.files}, self.plan.options.columns
                 spool_tasks += [
-                    SpoolTask(task, columns, "", 0, [files[file.path] for file in task.files])
-                    for task in group
-                    if task.files[0].path not in self._spool.files
+                    SpoolTask(t.name, t.files, t.options, columns, [files[f.path] for f in t.files])
+                    for t in group
+                    if t.files[0].path not in self._spool.files
                 ]
         self._run_spool_tasks(spool_tasks, wave, inputs)
         tasks = [

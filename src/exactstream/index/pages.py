@@ -111,6 +111,10 @@ class LoadedPage:
         )
         return part
 
+    def get_values(self) -> IntArray:
+        """Return the argument of `pack_columns`."""
+        return np.column_stack([self.row_counts, self._table[:, 2:].astype(np.int64)])
+
     def get_block(self, index: int) -> Block:
         page, row_count, values = self._page, self.row_counts[index], self._table[index].tolist()
         row_stop, record_stop, record_size, decoded_size, start, size, checksum, is_copy = values

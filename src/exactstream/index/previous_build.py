@@ -23,6 +23,7 @@ from exactstream.index.file_table import FileTable, IndexedFile
 from exactstream.index.history_merge import merge_histories
 from exactstream.index.listing import DataFile
 from exactstream.index.matched_rows import load_inherited_values
+from exactstream.index.pages import LoadedPage
 from exactstream.index.reader import Index, open_index
 from exactstream.index.recovery import recover_build
 from exactstream.index.row_digests import RowHasher
@@ -198,12 +199,19 @@ def _try_hashing_file(
 
 def iterate_file_blocks(index: Index, start_row_id: int, stop_row_id: int) -> Iterator[Block]:
     """Yield a file's blocks from an index that has no shuffled copy."""
+    for page in iterate_file_pages(index, start_row_id, stop_row_id):
+        yield from map(page.get_block, range(len(page.row_counts)))
+
+
+def iterate_file_pages(index: Index, start_row_id: int, stop_row_id: int) -> Iterator[LoadedPage]:
+    """Yield the parts of the pages that describe those blocks."""
     page_row_ids = index.segment_row_offsets[: -1 : index.segments_per_page]
     start, stop = page_row_ids.searchsorted([start_row_id + 1, stop_row_id]).tolist()
     for page_number in range(start - 1, stop):
         page = index.read_page(page_number)
         row_ids = page_row_ids[page_number] + compute_offsets(np.array(page.row_counts))[:-1]
-        yield from map(page.get_block, range(*row_ids.searchsorted([start_row_id, stop_row_id])))
+        if indices := range(*row_ids.searchsorted([start_row_id, stop_row_id]).tolist()):
+            yield page.select_blocks(indices.start, indices.stop)
 
 
 def plan_digest_tasks(

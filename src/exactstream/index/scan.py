@@ -6,6 +6,7 @@ import os
 from array import array
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack
+from dataclasses import dataclass
 from functools import partial
 from itertools import chain
 from typing import IO, NamedTuple, Protocol, TypeVar
@@ -38,7 +39,7 @@ from exactstream.index.layout import (
     get_sidecar_prefix,
 )
 from exactstream.index.listing import DataFile
-from exactstream.index.pages import COLUMN_COUNT, describe_block
+from exactstream.index.pages import COLUMN_COUNT, DECODED_SIZE, ROW_COUNT, SIZE, describe_block
 from exactstream.index.retired_names import RetiredNames
 from exactstream.index.row_digests import ErasedContent, RowHasher
 from exactstream.index.scan_reads import DataReader, ProgressReader
@@ -104,7 +105,8 @@ class Task(Protocol):
     def compute_results(self, context: TaskContext) -> Sequence[object]: ...
 
 
-class ScanTask(NamedTuple):
+@dataclass(frozen=True)
+class ScanTask:
     """Files to scan, and the name of the result, which identifies the files and the options."""
 
     name: str
@@ -187,6 +189,12 @@ class ScannedFile(msgspec.Struct, array_like=True, gc=False):
             self.decoded_byte_count += record.decoded_byte_count
         self.records, self.block_values = bytes(encoded_records), np.array(values, "<i8").tobytes()
         return hashed
+
+    def set_block_values(self, blocks: IntArray) -> None:
+        """Like `set_blocks`, for a result of `get_blocks` in which no block has a record."""
+        self.block_values, self.block_count = blocks.astype("<i8").tobytes(), len(blocks)
+        totals = blocks[:, [ROW_COUNT, SIZE, DECODED_SIZE]].sum(0).tolist()
+        self.row_count, self.stored_byte_count, self.decoded_byte_count = totals
 
     def get_summary(self) -> ScannedFile:
         """Return this result without its blocks."""

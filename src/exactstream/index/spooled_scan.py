@@ -1,7 +1,7 @@
 """The scan of a build whose shuffled copy is certain. It uploads no rows."""
 
 from collections.abc import Sequence
-from typing import NamedTuple
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
@@ -14,8 +14,9 @@ from exactstream.index.scan import ScannedFile, ScanTask, TaskContext, scan_file
 from exactstream.index.spool import SpooledFile, SpoolWriter
 
 
-class SpoolTask(NamedTuple):
-    """Scans files into a spool. Its results are those of `scan_task`, without the blocks.
+@dataclass(frozen=True)
+class SpoolTask(ScanTask):
+    """Scans files into a spool. Its stored results have no blocks.
 
     Attributes:
         spool_path: A result of `Spool.get_path`, or "" if a later task will spool the rows.
@@ -23,27 +24,14 @@ class SpoolTask(NamedTuple):
         expected_files: If the results are stored already, the entries that they gave.
     """
 
-    scan_task: ScanTask
     columns: Sequence[str] | None
-    spool_path: str
-    uncompressed_ratio: float
     expected_files: Sequence[IndexedFile] = ()
+    spool_path: str = ""
+    uncompressed_ratio: float = 0
 
-    @property
-    def name(self) -> str:
-        return self.scan_task.name
-
-    @property
-    def files(self) -> Sequence[DataFile]:
-        return self.scan_task.files
-
-    @property
-    def byte_count(self) -> int:
-        return self.scan_task.byte_count
-
-    def compute_results(self, context: TaskContext) -> list[tuple[str, SpooledFile]]:
+    def spool_files(self, context: TaskContext) -> list[tuple[str, SpooledFile]]:
         """Store the scan results unless they exist, and return the spooled files by path."""
-        inputs, options, spooled_files, results = context.inputs, self.scan_task.options, [], []
+        inputs, options, spooled_files, results = context.inputs, self.options, [], []
         for number, file in enumerate(self.files):
             byte_count = int(self.uncompressed_ratio * file.size)
             writer = SpoolWriter(self.spool_path, byte_count) if self.spool_path else None

@@ -1,5 +1,6 @@
 """Runs one rank's tasks, in its own process or in child processes, and reports their progress."""
 
+import gc
 import os
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
@@ -87,6 +88,7 @@ class _ChildRunner:
                 unsent_byte_count = 0
 
         if not _child_stores:
+            gc.set_threshold(50_000)  # A batch of decoded rows has many containers, in no cycle.
             locations = (inputs.data_location, inputs.index_location)
             _child_stores[:] = [open_store(url, inputs.storage_options) for url in locations]
         data_store, index_store = _child_stores

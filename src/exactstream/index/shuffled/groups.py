@@ -30,7 +30,7 @@ _MIN_KEPT_GROUP_FILE_COUNT = 16  # A smaller group is merged with the new files 
 _BUCKET_COUNTS = (1, 2, 5, 10, 20, 50, 100, 200, 500, 1000)
 _MIN_BUCKET_ROW_COUNT = 512
 _MIN_BUCKET_BLOCK_COUNT = 4
-_MAX_OBJECT_COUNT = 64  # Per group. Each object's task reads the scan results of the whole group.
+MAX_OBJECT_COUNT = 64  # Per group. Each object's task reads the scan results of the whole group.
 # Short rows compress well only in a large block, but each split keeps the rows of one open.
 _PREFERRED_BLOCK_ROW_COUNT = 512
 
@@ -181,7 +181,7 @@ def plan_group(
     bucket_count = max((count for count in counts if count <= max_count), default=counts[0])
     contents = [(f.path, f.row_count, f.checksum, f.file_id, f.subset_parts) for f in files]
     key = retired_names.select_name(compute_key(options, contents))
-    group = CopyGroup(key, bucket_count, min(min_count, _MAX_OBJECT_COUNT))
+    group = CopyGroup(key, bucket_count, min(min_count, MAX_OBJECT_COUNT))
     is_staged = not any(summary.is_spooled for summary in summaries)
     return GroupInput(
         group, files, scan_results, byte_count, block_bytes, options, withheld_files, is_staged

@@ -125,15 +125,7 @@ def iterate_copy_objects(
 ) -> Iterator[tuple[FileRecord, ScannedFile]]:
     """Describe each object, in stored order, as a scan describes a data file."""
     for name, blocks in _iterate_blocks(layout, store, previous):
-        totals, file = blocks.sum(0), describe_copy_object(name)
-        scanned = ScannedFile(
-            sidecar_name=file.path,
-            block_values=blocks.tobytes(),
-            row_count=totals.item(pages.ROW_COUNT),
-            block_count=len(blocks),
-            stored_byte_count=totals.item(pages.SIZE),
-            decoded_byte_count=totals.item(pages.DECODED_SIZE),
-            sidecar_byte_count=totals.item(pages.SIZE),
-            checksum=xxh3_64_intdigest(blocks.tobytes()),
-        )
-        yield file, scanned
+        scanned = ScannedFile(sidecar_name=name, checksum=xxh3_64_intdigest(blocks.tobytes()))
+        scanned.set_block_values(blocks)
+        scanned.sidecar_byte_count = scanned.stored_byte_count
+        yield describe_copy_object(name), scanned
