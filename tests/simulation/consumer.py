@@ -144,7 +144,15 @@ class SimulatedConsumer:
         refusal = f"injected {fault}" if fault == "failed_commit_after" else None
         cursors, chunks = snapshot.list_cursors(), encode_bad_rows(self._bad_rows)
         report = CursorReport(
-            key, slot, phase_index, cursors, chunks, str(key[1]), bool(fault), filtered_counts
+            key,
+            slot,
+            phase_index,
+            cursors,
+            chunks,
+            str(key[1]),
+            bool(fault),
+            filtered_counts,
+            item_count=self._boundary.item_number,
         )
         self._bad_rows = []
         self.unresolved_keys.append(key)

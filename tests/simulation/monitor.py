@@ -6,6 +6,7 @@ from a record's own `latest` field. The promise numbers are those of docs/guaran
 
 import math
 from collections import defaultdict
+from operator import attrgetter
 from types import SimpleNamespace
 from typing import NamedTuple
 
@@ -13,6 +14,7 @@ from exactstream.checkpoint.bad_rows import iterate_segments
 from exactstream.checkpoint.encoding import read_object
 from exactstream.checkpoint.fence import find_fence_request
 from exactstream.checkpoint.history import CheckpointHistory, read_retained
+from exactstream.checkpoint.lineage_store import LineageStore, find_segment
 from exactstream.checkpoint.log import read_record, read_records
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.records import CommitRecord, FenceRecord, RollbackRecord, StartRecord
@@ -194,6 +196,12 @@ class Monitor:
         # A later commit of a deleted manifest fails in `_apply_commit`, which reads it.
         is_unused = directory == "manifests" and checkpoint_id not in self.list_retained_ids()
         is_unused |= directory == "fence-requests"
+        if directory == "step-log":
+            lineage_id, _, number = checkpoint_id.partition("/")
+            entries = self._list_logged_entries(lineage_id)
+            segment = entries and number != "index" and find_segment(self, lineage_id, int(number))
+            is_unused = not entries or segment is None
+            is_unused |= bool(segment) and all(segment.stop_item <= e.item_number for e in entries)
         check_condition(is_unused, f"promise 1: {name} was deleted without an expiry record")
         self.objects.pop(name, None)
 
@@ -268,7 +276,7 @@ class Monitor:
         from_snapshot = read_retained(self, history.last_record).list_retained()
         check_equal(from_snapshot, history.list_retained(), "promise 1: the retention snapshot")
         for entry in history.list_retained():
-            read_manifest(self, entry)
+            self._check_logged_state(entry, read_manifest(self, entry))
         listed = [row for entry in history.list_lineage() for row in self._read_bad_rows(entry)]
         expected = self.checkpoints[self.latest_ids[-1]].state.list_bad_rows()
         check_equal(sorted(listed), expected, "promises 3 and 8: the bad rows of the lineage")
@@ -276,6 +284,25 @@ class Monitor:
     def check_deletions(self):
         remaining = sorted(key for key in self.expired_ids if f"manifests/{key}" in self.objects)
         check_equal(remaining, [], "the expired manifests that a fault-free run left")
+
+    def _list_logged_entries(self, lineage_id):
+        retained_ids = self.list_retained_ids()
+        entries = (e for e in self._saved_by_entry if e and e.checkpoint_id in retained_ids)
+        return [entry for entry in entries if entry.lineage_id == lineage_id]
+
+    def _check_logged_state(self, entry, manifest):
+        """Wherever the step log reaches a checkpoint, it has the manifest's cursors."""
+        state, item_number = manifest.state, entry.item_number
+        if not (entry.lineage_id and item_number):
+            return
+        if not any(name.startswith(f"step-log/{entry.lineage_id}/") for name in self.objects):
+            return
+        log = LineageStore(self, entry.lineage_id, manifest.settings, state, item_number).read_log()
+        # The end of an epoch without items is no position of its own.
+        if item_number <= log.head_item and log.create_state(item_number, 0).phase == state.phase:
+            fields = attrgetter("slot", "cursors", "split_tables", "bad_row_counts")
+            check_equal(fields(log.create_state(item_number, 0)), fields(state), "a logged state")
+            self._simulation.statistics["checkpoints that the step log reaches"] += 1
 
     def _resume_run(self, run, checkpoint_id, exclusion_levels):
         run.resumed_id, run.resumed = checkpoint_id, self.checkpoints[checkpoint_id]

@@ -98,6 +98,7 @@ class SimulatedPipeline:
         for name in self._sources.keys() & state.exclusions:
             exclusions = replace(state.exclusions[name], compiled_lists=())
             self._sources[name].selection.excluded = ExcludedRows(exclusions, None)
+        has_step_log = run.saves_checkpoints and process.simulation.has_step_log
         settings = PipelineSettings(
             replace(run.job, shuffle=False),
             process.worker % run.world_size,
@@ -106,6 +107,7 @@ class SimulatedPipeline:
             random.choice([None, None, None, 0, 6, 100]),
             PrefetchOptions(max_bytes=random.choice([0, 3000, 1 << 16, 1 << 30, 1 << 30])),
             has_transform=True,
+            first_item_number=0 if has_step_log else None,
         )
         settings, self._send_event = self._adapt_settings(settings), send_event
         self._scheduler = Scheduler(settings, state, self._send_event)

@@ -22,6 +22,7 @@ class Simulation:
     has_retention = True
     order_versions = (1, 2, 3)
     confirms_failures = True  # False replays a schedule that was found before those messages.
+    has_step_log = True
 
     def __init__(self, seed):
         self.random = random.Random(seed)

@@ -7,6 +7,7 @@ from unittest.mock import patch
 
 import pytest
 
+from exactstream.coordination.step_log_writer import StepLogWriter
 from tests.simulation.faults import FAULTS
 from tests.simulation.runner import Summary, run_schedules
 from tests.simulation.simulation import Simulation
@@ -41,10 +42,12 @@ REQUIRED_STATES = {
 
 
 def check_recorded_schedule(seed):
-    """The messages that confirm failures change a seed's schedule, so run it both ways."""
+    """The step log and the confirmation of failures change a schedule, so also run without them."""
     assert run_schedules([seed]).failures == []
-    with patch.object(Simulation, "confirms_failures", False):
+    with patch.object(Simulation, "has_step_log", False), patch.object(StepLogWriter, "start"):
         assert run_schedules([seed]).failures == []
+        with patch.object(Simulation, "confirms_failures", False):
+            assert run_schedules([seed]).failures == []
 
 
 def test_schedules_keep_the_promises():
@@ -57,6 +60,7 @@ def test_schedules_keep_the_promises():
     assert not REQUIRED_STATES - state_counts.keys()
     assert sorted(kind_counts) == list(FAULTS)
     assert summary.statistics["rows that only one host rejected"]
+    assert summary.statistics["checkpoints that the step log reaches"]
 
 
 def test_seed_replays_the_same_events_in_another_process(pytestconfig):

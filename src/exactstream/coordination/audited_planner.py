@@ -4,10 +4,17 @@ import logging
 from collections.abc import Callable
 
 from exactstream.coordination.auditor import TransformAuditor
-from exactstream.order.events import AuditEvent, PlannerEvent, PrefetchFailure, SequencerEvent
+from exactstream.order.events import (
+    AuditEvent,
+    PlannerEvent,
+    PrefetchFailure,
+    SequencerEvent,
+    SummaryRequest,
+)
 from exactstream.order.planner import Planner
 from exactstream.order.state import JobSettings, JobState
 from exactstream.order.transitions import Transition
+from exactstream.step_log.reports import LoggedPhase
 
 logger = logging.getLogger(__name__)
 
@@ -29,6 +36,8 @@ class AuditedPlanner(Planner):
             settings, state, world_size, self._worker_count, send_event, get_host_name
         )
         self.prefetch_failures: dict[int, PrefetchFailure] = {}  # By worker.
+        self.record_phase: Callable[[LoggedPhase], None] = lambda _: None
+        self._requests: list[SummaryRequest] = []  # Of the current phase.
 
     def handle_event(self, worker: int, event: SequencerEvent) -> None:
         self.auditor.add_worker(worker)
@@ -43,8 +52,14 @@ class AuditedPlanner(Planner):
             return self.auditor.list_awaited_workers()
         return self.auditor.router.resolve_awaited_workers(super().list_awaited_workers())
 
+    def _broadcast_event(self, event: PlannerEvent) -> None:
+        if isinstance(event, SummaryRequest):
+            self._requests.append(event)
+        super()._broadcast_event(event)
+
     def _change_phase(self, transition: Transition) -> None:
-        active_indices = self._schedule.shares
+        self.record_phase(LoggedPhase(self.phase_index + 1, tuple(self._requests), *transition))
+        active_indices, self._requests = self._schedule.shares, []
         super()._change_phase(transition)
         sources = transition.phase.sources
         for index in (index for index in active_indices if sources[index].is_finished):

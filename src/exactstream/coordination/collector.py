@@ -25,6 +25,7 @@ class MergedCheckpoint(NamedTuple):
     state: JobState
     metadata_json: str
     bad_row_chunks: list[BadRowChunk]
+    item_count: int = 0  # As in `CursorReport`.
 
 
 class CheckpointCollector(CheckpointQuorum):
@@ -117,7 +118,8 @@ class CheckpointCollector(CheckpointQuorum):
         self._bad_row_counts = self._count_bad_rows(key)
         counts = [self._bad_row_counts[s.settings.name, s.epoch] for s in state.phase.sources]
         state = replace(state, bad_row_counts=counts)
-        return MergedCheckpoint(key, state, reports[0].metadata_json, self._take_chunks(key))
+        first, chunks = reports[0], self._take_chunks(key)
+        return MergedCheckpoint(key, state, first.metadata_json, chunks, first.item_count)
 
     def _take_chunks(self, key: CheckpointKey) -> list[BadRowChunk]:
         entries = sorted((e for e in self._chunks if e[0] <= key), key=lambda entry: entry[:2])

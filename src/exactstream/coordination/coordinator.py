@@ -22,6 +22,7 @@ from exactstream.coordination.collector import CheckpointCollector
 from exactstream.coordination.departures import Departures
 from exactstream.coordination.liveness import LivenessCheck, LocationCheck
 from exactstream.coordination.location_markers import LocationMarkers
+from exactstream.coordination.log_waits import LogWaits
 from exactstream.coordination.log_writer import LogWriter, SubmitTask
 from exactstream.coordination.membership import Member, Membership, describe_difference
 from exactstream.coordination.messages import (
@@ -37,6 +38,7 @@ from exactstream.coordination.messages import (
     Liveness,
     LivenessReply,
     LivenessRequest,
+    PositionRequest,
     Reassignment,
     ReassignmentReply,
     Reconnection,
@@ -58,6 +60,7 @@ from exactstream.coordination.restarts import RestartCollector
 from exactstream.coordination.run_start import RunStart
 from exactstream.coordination.run_status import create_run_status
 from exactstream.coordination.stalls import StallCollector
+from exactstream.coordination.step_log_writer import StepLogWriter
 from exactstream.coordination.stopping import StopCollector
 from exactstream.errors import (
     ConfigurationError,
@@ -69,7 +72,7 @@ from exactstream.errors import (
 from exactstream.exchange.messages import ExchangeRequest
 from exactstream.exchange.planner import ExchangePlanner
 from exactstream.options import TimeoutOptions
-from exactstream.order.events import Message, SequencerEvent
+from exactstream.order.events import Message, SequencerEvent, SlotReport
 
 # Replaces `reconnect_seconds` where a failing worker or a new launch is waiting.
 _URGENT_EXIT_SECONDS = 0.5
@@ -123,6 +126,8 @@ class Coordinator:
             self._liveness_check = LivenessCheck(self.membership, self._writer.check_fence)
         self._planner: AuditedPlanner | None = None
         self._collector: CheckpointCollector | None = None
+        self._log_waits: LogWaits | None = None
+        self._time = 0.0  # The last `now`.
         self._departures: Departures | None = None
         self._exchange: ExchangePlanner | None = None
         self._replay_collector: ReplayCollector | None = None
@@ -145,8 +150,13 @@ class Coordinator:
         return any(worker != 0 for worker in self.membership.list_absent_workers())
 
     @property
+    def is_writing_segment(self) -> bool:
+        return bool(self._log_waits and self._log_waits.writer.is_busy)
+
+    @property
     def _is_committing(self) -> bool:
-        return bool(self._writer and self._writer.unfinished_commit_count)
+        has_deferred = self._log_waits and self._log_waits.checkpoints
+        return bool(has_deferred or (self._writer and self._writer.unfinished_commit_count))
 
     def receive_frame(self, connection: Connection, frame: bytes, now: float) -> bool:
         """Process one frame, and return whether the peer must send another `Join`.
@@ -175,7 +185,7 @@ class Coordinator:
         except CoordinationError as error:
             self.reject_connection(connection, str(error), now)
             return False
-        member.receive_time = now
+        member.receive_time = self._time = now
         self.membership.unanswered_workers.discard(member.worker)
         if is_new:
             try:
@@ -191,7 +201,7 @@ class Coordinator:
 
     def check_timers(self, now: float) -> None:
         self.membership.remove_idle_connections(now, get_idle_timeout_seconds(self._timeouts))
-        self._awaited = None
+        self._awaited, self._time = None, now
         if self.error or self._is_shut_down or not (self._collector and self._departures):
             return
         self._collector.check_timeouts(now, lambda w: self.membership.members[w].receive_time)
@@ -203,6 +213,7 @@ class Coordinator:
         self._departures.check_confirmation()
         self._departures.check_exchange()
         self._advance_run()
+        self._advance_step_log(is_timer=True)
         if self._planner:
             self._planner.auditor.router.check_timers(now)
             overdue_seconds = get_overdue_seconds(self._timeouts)
@@ -236,11 +247,15 @@ class Coordinator:
             self.abort_run(CoordinationError("rank 0 closed during a commit"))
         self._is_shut_down = True
         for worker in self.membership.members:
+            if self._log_waits and self._log_waits.writer.log:
+                self.membership.send_message(worker, self._log_waits.create_progress())
             self.membership.send_message(worker, Shutdown("rank 0 closed"))
 
     def abort_run(self, error: BaseException) -> None:
         """Make every worker raise `error`, including those that join later."""
         if self.error is None:
+            if self._log_waits:
+                self._log_waits.commit_checkpoints()
             if self._replay_collector and isinstance(error, TransformError):
                 error = TransformError(f"{_REPLAY_EXPLANATION} {error}")
             self.error = ErrorDescription.from_error(error)
@@ -342,6 +357,8 @@ class Coordinator:
             raise CoordinationError(f"{name} closed during the replay of skip_steps")
         elif isinstance(message, Leave) and self._departures and not member.leave:
             self._departures.add_leave(member, message)
+            if self._log_waits and member.worker == 0:
+                self._log_waits.writer.is_closing = True
             if message.error and message.error.type_name == TooManyBadRowsError.__name__:
                 raise message.error.to_error()  # It concerns the source, and so every rank.
         elif isinstance(message, Leave) and message.error:  # Before the start of the run.
@@ -361,6 +378,11 @@ class Coordinator:
             self._reassigned_workers.discard(member.worker)
         elif isinstance(message, ExchangeRequest) and self._exchange:
             self._exchange.handle_message(member.worker, message)
+        elif isinstance(message, PositionRequest) and self._log_waits:
+            self._log_waits.add_request(member.worker, message.item_count)
+        elif isinstance(message, SlotReport) and self._log_waits:
+            if member.worker not in self._reassigned_workers:
+                self._log_waits.writer.add_report(member.worker, message)
         elif isinstance(message, SequencerEvent) and self._planner:
             if member.worker not in self._reassigned_workers:
                 self._planner.handle_event(member.worker, message)
@@ -429,6 +451,7 @@ class Coordinator:
     def _start_run(self, point: ResumePoint) -> None:
         self._unsampled_names = point.unsampled_names
         self._start_planner(point)
+        self._start_step_log(point)
         self.delete_markers()
         if self._writer:
             self._writer.start_maintenance()
@@ -465,6 +488,24 @@ class Coordinator:
             self._exchange,
         )
         self._replay_collector = ReplayCollector(settings, self._planner) if point.replay else None
+        if self._writer:
+            handle_result = partial(self._advance_step_log, is_timer=True)
+            writer = StepLogWriter(
+                self._planner, settings.world_size, self._submit_task, handle_result
+            )
+            commit_checkpoint = partial(self._writer.commit_checkpoint, self._collector)
+            self._log_waits = LogWaits(writer, commit_checkpoint, send_message)
+
+    def _start_step_log(self, point: ResumePoint) -> None:
+        if self._log_waits and self._run_log and point.lineage:
+            self._log_waits.writer.start(point.lineage, self._run_log.run_number)
+
+    def _advance_step_log(self, *, is_timer: bool = False) -> None:
+        if self._log_waits and not (self.error or self._is_shut_down):
+            try:
+                self._log_waits.advance(self._time, is_timer=is_timer)
+            except TransformError as error:
+                self.abort_run(error)
 
     def _advance_replay(self, collector: ReplayCollector, run_log: RunLog) -> None:
         if self._departures and self._departures.leave_count:
@@ -490,6 +531,7 @@ class Coordinator:
         if not keeps_steps:
             self._reassigned_workers = set(self.membership.members)
             self._start_planner(point)
+        self._start_step_log(point)
         for worker in self.membership.members:
             assignment = self._start.create_assignment(point, worker)
             self.membership.send_message(worker, Reassignment(assignment, keeps_steps))
@@ -513,9 +555,10 @@ class Coordinator:
             return
         if self._replay_collector and self._run_log:
             self._advance_replay(self._replay_collector, self._run_log)
-        elif self._writer:
+        elif self._log_waits:
             self._store_samples()
-            self._writer.commit_checkpoints(self._collector)
+            self._log_waits.checkpoints += self._collector.take_merged()
+            self._advance_step_log()
         else:
             self._planner.release_phases(self._planner.phase_index)
         self._departures.release_workers()

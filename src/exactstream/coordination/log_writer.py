@@ -10,7 +10,7 @@ from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.checkpoint.run_log import RunLog
 from exactstream.checkpoint.run_samples import write_run_samples
 from exactstream.checkpoint.status import RunStatus, write_run_status
-from exactstream.coordination.collector import CheckpointCollector
+from exactstream.coordination.collector import CheckpointCollector, MergedCheckpoint
 from exactstream.coordination.messages import CheckpointKey
 from exactstream.errors import CheckpointLocationLostError, RunSupersededError
 from exactstream.order.state import Samples
@@ -50,12 +50,18 @@ class LogWriter:
         self._submit_maintenance(self.run_log.write_file_tables, self._finish_maintenance)
         self._submit_maintenance(self.run_log.delete_row_caches, self._finish_maintenance)
 
-    def commit_checkpoints(self, collector: CheckpointCollector) -> None:
-        for merged in collector.take_merged():
-            task = partial(self.run_log.commit_checkpoint, *merged[1:])
-            self.unfinished_commit_count += 1
-            self._submit_task(task, partial(self._finish_commit, collector, merged.key))
-            self._submit_task(self.run_log.maintain_location, self._finish_maintenance)
+    def commit_checkpoint(
+        self,
+        collector: CheckpointCollector,
+        merged: MergedCheckpoint,
+        position: tuple[str | None, int],
+    ) -> None:
+        """`position` has the checkpoint's lineage ID and item number."""
+        arguments = (merged.state, merged.metadata_json, merged.bad_row_chunks, *position)
+        self.unfinished_commit_count += 1
+        task = partial(self.run_log.commit_checkpoint, *arguments)
+        self._submit_task(task, partial(self._finish_commit, collector, merged.key))
+        self._submit_task(self.run_log.maintain_location, self._finish_maintenance)
 
     def write_status(self, status: RunStatus) -> None:
         self.unfinished_status_count += 1

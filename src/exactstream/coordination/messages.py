@@ -154,6 +154,22 @@ class CursorReport(Message, frozen=True):
     filtered_row_counts: dict[str, int] = msgspec.field(default_factory=dict)  # In this run.
     resume_blocks: BlockRecords = msgspec.field(default_factory=dict)
     sequence_checksum: int = 0  # In this run.
+    item_count: int = 0  # Of all ranks, in this run.
+
+
+class PositionRequest(Message, frozen=True):
+    """Asks for a `LogProgress` once the step log has this many items of the run."""
+
+    item_count: int
+
+
+class LogProgress(Message, frozen=True):
+    """The step log has `item_count` items of the run, which starts at `first_item_number`."""
+
+    lineage_id: str = ""
+    first_item_number: int = 0
+    item_count: int = 0
+    problem: str | None = None  # Why it will get no more.
 
 
 class DependencyResult(Message, frozen=True):
@@ -307,6 +323,7 @@ WorkerMessage = (
     | SessionEnd
     | CursorReport
     | DependencyResult
+    | PositionRequest
     | Leave
     | RestartVote
     | StopProposal
@@ -327,6 +344,7 @@ CoordinatorMessage = (
     | HeartbeatRequest
     | HeartbeatReply
     | CheckpointOutcome
+    | LogProgress
     | ConfirmationEnd
     | Abort
     | Release

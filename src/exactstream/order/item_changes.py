@@ -47,6 +47,15 @@ class ItemChanges(NamedTuple):
             self.bad_rows[slice(*(bisect_left(self.bad_rows, n, key=key) for n in bounds))],
         )
 
+    def shift_items(self, offset: int) -> "ItemChanges":
+        if not offset:
+            return self
+        records, counts = self.records.copy(), self.filtered_counts.copy()
+        records[:, 0] += offset
+        counts[:, 0] += offset
+        rows = [PassedRow(p.item_number + offset, p.split_id, p.row) for p in self.bad_rows]
+        return ItemChanges(records, counts, rows)
+
     def sort_items(self) -> "ItemChanges":
         """Return the one form that these changes have at any division of the splits."""
         item_numbers, sources, counts = self.filtered_counts.T

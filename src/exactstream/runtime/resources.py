@@ -110,6 +110,7 @@ class LoaderResources:
                 caller is not None,
                 options.lists_as_numpy,
                 topology.replica_count,
+                first_item_number=0 if saves_checkpoints else None,
             )
             self.batch_format = BatchFormat.from_arguments(
                 collate, balance, create_padding_item(balance, job.packing)

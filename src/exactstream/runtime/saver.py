@@ -268,6 +268,7 @@ class CheckpointSaver:
             boundary.filtered_row_counts,
             next((e.blocks for e in reversed(entries) if e.step <= boundary.step), {}),
             boundary.sequence_checksum,
+            boundary.item_number,
         )
 
     def _report_dependency(

@@ -15,8 +15,10 @@ from exactstream.step_log.segments import SNAPSHOT_INTERVAL, Segment, encode_mat
 class SegmentBuilder:
     """Holds the reports that reach beyond the head of `log`."""
 
-    def __init__(self, log: StepLog) -> None:
+    def __init__(self, log: StepLog, first_item: int = 0) -> None:
+        """The item numbers of the reports count from the position `first_item`."""
         self.log = log
+        self._first_item = first_item
         self._reports: dict[int, deque[SlotReport]] = {}  # By owner. Empty ones are omitted.
 
     def add_report(self, owner: int, split_ids: IntArray | None, report: SlotReport) -> None:
@@ -33,6 +35,7 @@ class SegmentBuilder:
     def merge_reports(self, start_item: int, stop_item: int) -> ItemChanges:
         """Return the changes of these items, and forget the reports that precede them."""
         selected: list[SlotReport] = []
+        start_item, stop_item = start_item - self._first_item, stop_item - self._first_item
         for reports in self._reports.values():
             while reports and reports[0].stop_item <= start_item:
                 reports.popleft()
@@ -42,7 +45,9 @@ class SegmentBuilder:
             _join_matrices([report.filtered_counts for report in selected], FILTER_WIDTH),
             [row for report in selected for row in report.bad_rows],
         )
-        return changes.sort_items().select_items(start_item, stop_item)
+        return (
+            changes.sort_items().select_items(start_item, stop_item).shift_items(self._first_item)
+        )
 
     def create_segment(
         self, stop_item: int, confirmed_round: int, phases: list[LoggedPhase]

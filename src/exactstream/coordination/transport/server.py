@@ -174,6 +174,9 @@ class CoordinatorServer:
             lambda: all(m.worker in membership.unanswered_workers for m in list_open_members()),
             _LINGER_SECONDS,
         )
+        await self._wait_until(
+            lambda: not (coordinator.is_writing_segment and list_open_members()), _LINGER_SECONDS
+        )
         coordinator.shut_down_run()
         await self._wait_until(lambda: not self.has_unfinished_workers(), 10 * _POLL_SECONDS)
 
