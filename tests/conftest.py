@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+from exactstream.coordination.step_log_writer import StepLogWriter
 from exactstream.runtime import launch
 from tests.support.fault_proxy import run_fault_proxy
 from tests.support.minio import run_minio_server
@@ -31,6 +32,30 @@ def set_environment(monkeypatch, variables):
 def clear_reader_counts():
     """Ranks would not find each other after a test that opened a loader for only some of them."""
     launch._reader_counts.clear()
+
+
+@pytest.fixture
+def without_step_log(monkeypatch):
+    """Runs whose coordinator is in this process log no step, like those of release 0.2."""
+    monkeypatch.setattr(StepLogWriter, "start", lambda *_: None)
+
+
+@pytest.fixture(
+    params=[
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a replay has no record to compare with"
+            ),
+        ),
+    ],
+    ids=["logged", "replayed"],
+)
+def fails_without_step_log(request):
+    """Run a test as usual, and as a known issue of histories without a step log."""
+    if not request.param:
+        request.getfixturevalue("without_step_log")
 
 
 @pytest.fixture(scope="session")

@@ -129,6 +129,18 @@ class BatchFormat(NamedTuple):
         return check_integer("microbatch_size", requested_size, 1)
 
 
+class _LocalFunction(NamedTuple):
+    """Refers to a loader, so a pickled batch has None instead."""
+
+    function: Callable[[StepBoundary], dict[str, Any]]
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(None), ()
+
+    def __deepcopy__(self, memo: object) -> "_LocalFunction":
+        return self
+
+
 class Batch:
     """One rank's share of a global step. It is empty if the rank has no share.
 
@@ -143,8 +155,6 @@ class Batch:
         dropped_row_ids: On an epoch's last batch, this rank's rows that `drop_last` dropped.
         collated: The result of the loader's `collate` function; None for an empty batch. With a
             `MicrobatchCollator` or `max_microbatch_tokens`, use that of each microbatch instead.
-        next_position: With `elastic=True`, a JSON value with which `join_group` continues after
-            this batch. It is the same on all ranks. Otherwise None.
     """
 
     def __init__(
@@ -154,6 +164,7 @@ class Batch:
         batch_format: BatchFormat,
         owner: object,
         boundary_reference: object,
+        get_position: Callable[[StepBoundary], dict[str, Any]] | None = None,
     ) -> None:
         self.rows = step.items
         self.step = step.step
@@ -164,7 +175,7 @@ class Batch:
         self.is_last_in_epoch = step.is_last_in_epoch
         self.dropped_row_ids = step.dropped_row_ids
         self.collated = collated
-        self.next_position: dict[str, Any] | None = None
+        self._get_position = get_position and _LocalFunction(get_position)
         self._step = step
         self._format = batch_format
         self._boundary = step.boundary
@@ -173,6 +184,18 @@ class Batch:
 
     def __repr__(self) -> str:
         return f"Batch(step={self.step}, epoch={self.epoch}, row_count={len(self.rows)})"
+
+    @property
+    def next_position(self) -> dict[str, Any] | None:
+        """A JSON value with which `load_state_dict` or `join_group` continues after this batch.
+
+        It is the same on all ranks, and None if the loader saves no checkpoints.
+
+        Raises:
+            CheckpointError: The position is not durable, and cannot become so. Without
+                `elastic=True`, reading it waits for the step log, which is usually far ahead.
+        """
+        return self._get_position.function(self._boundary) if self._get_position else None
 
     @cached_property
     def row_ids(self) -> list[int]:

@@ -391,6 +391,9 @@ class Loader:
         Every worker calls this before its first batch. That checkpoint becomes the latest, and the
         loader's arguments need to be valid only for it.
 
+        Without `elastic=True`, `state` may also be a `Batch.next_position` or `{"step": step}`
+        that does not precede the latest checkpoint. The step log must lead there.
+
         Raises:
             ConfigurationError: `state` is invalid, iteration has started, another worker continues
                 from another state, or the loader has no `checkpoint_location`.

@@ -113,13 +113,15 @@ def test_show_replays_the_steps_on_both_sides_of_a_change(job, cli):
         logged[event["step"]] += zip(event["source_ids"], event["row_ids"], strict=True)
     arguments = ["show", *list_source_options(job.index_locations), "--step", "5:14"]
     arguments += ["--checkpoint-location", job.checkpoint_location]
-    assert ("token counts" if job.is_packed else "a filter rejects") in cli.get_error(*arguments)
+    from_log, error = cli.get_json(*arguments), cli.get_error(*arguments, "--world-size", "2")
+    assert ("token counts" if job.is_packed else "a filter rejects") in error
     arguments += ["--read-data", "--source-transform", "code", TRANSFORM]
     assert "had a filter" in cli.get_error(*arguments, "--transform", TRANSFORM)
     arguments += ["--source-filter", "web", FILTER]
     steps = cli.get_json(*arguments, "--step", "5:10", "--transform", TRANSFORM)
     steps += cli.get_json(*arguments, "--step", "10:14", "--transform", NEW_TRANSFORM)
     assert [step["step"] for step in steps] == list(range(5, 14))
+    assert from_log == steps
     for step in steps:
         assert sorted(logged[step["step"]]) == sorted(
             (["code", "web"].index(item["source"]), row_id)

@@ -1,5 +1,6 @@
 import json
 import random
+import shutil
 from collections import defaultdict
 
 import pytest
@@ -61,12 +62,15 @@ def test_every_step_of_a_random_history(tmp_path, cli, seed):
     expected_steps = read_delivered_steps(job)
     steps = f"0:{max(expected_steps) + 1}"
     assert show_steps(cli, job, steps, "--read-data", "--transform", TRANSFORM) == expected_steps
+    assert show_steps(cli, job, steps) == expected_steps
+    shutil.rmtree(job.checkpoint_location / "step-log")
     if job.read_events("join")[0]["settings"]["sequence_length"]:
         assert "--read-data" in cli.get_error(*get_show_arguments(job, steps))
     else:
         assert show_steps(cli, job, steps) == expected_steps
 
 
+@pytest.mark.usefixtures("without_step_log")
 def test_last_step_of_a_live_job_is_right_or_refused(tmp_path):
     """Near an epoch's end, a rebalance can depend on bad rows that no checkpoint lists yet."""
     job = ConsumeJob(tmp_path).generate_source(row_count=80, bad_row_fraction=0.5)
@@ -98,6 +102,8 @@ def test_step_needs_no_data_file_and_locates_its_rows(job, cli):
 
 def test_step_after_the_latest_checkpoint(job, cli):
     job.run_threads(1, "--stop-step 9 --no-final-checkpoint")
+    assert show_steps(cli, job, 8) == {8: read_delivered_steps(job)[8]}
+    shutil.rmtree(job.checkpoint_location / "step-log")
     assert "has consumed only 5 steps" in cli.get_error(*get_show_arguments(job, 8))
     options = ["--read-data", "--transform", TRANSFORM]
     assert show_steps(cli, job, 8, *options) == {8: read_delivered_steps(job)[8]}

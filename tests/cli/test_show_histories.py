@@ -1,5 +1,6 @@
 """`show --step` prints the rows that a step had, or refuses with the right cause."""
 
+import shutil
 from functools import partial
 from itertools import islice
 from unittest.mock import patch
@@ -268,6 +269,8 @@ def test_steps_with_a_lost_bad_row_list(tmp_path, cli, interval, batch_size):
     (path,) = (job.checkpoint_location / "bad-rows").iterdir()
     path.write_text("lost")
     arguments = get_show_arguments(job, steps := f"0:{len(expected_steps)}")
+    assert show_steps(cli, job, steps) == expected_steps
+    shutil.rmtree(job.checkpoint_location / "step-log")
     error = cli.get_error(*arguments)
     assert "--read-data" in error and "is lost" in error
     assert show_steps(cli, job, steps, *get_data_options()) == expected_steps

@@ -186,7 +186,8 @@ def test_second_takedown_redacts_a_redacted_segment(location, cli):
     output = cli.get_text(*command, "--row-ids", row_ids[0])
     assert f"0.jsonl.zst: row indices [{row_ids[0]}]" in output and "run/bad-rows/" in output
     cli.get_text(*command, "--row-id-file", location / "ids.csv")
-    assert find_numbers(location / "run") == set(row_ids[2:])
+    # The step log also has the messages of bad rows after the checkpoint.
+    assert find_numbers(location / "run") & set(row_ids) == set(row_ids[2:])
     assert sorted(read_messages(location / "run")) == row_ids
 
 

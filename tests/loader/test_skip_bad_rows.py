@@ -48,6 +48,7 @@ def roll_back_job(arguments, bad_ids, step_counts=(20,)):
 
 @CHANGES
 @pytest.mark.parametrize("step_counts", [(20,), (10,), (2, 8, 10)], ids=str)
+@pytest.mark.usefixtures("without_step_log")
 def test_replay_refuses_other_bad_rows(arguments, old_ids, new_ids, step_counts):
     _, original = roll_back_job(arguments, old_ids, step_counts)
     with pytest.raises(TransformError, match="cannot find the rows of skip_steps: row 41 "):
@@ -56,6 +57,7 @@ def test_replay_refuses_other_bad_rows(arguments, old_ids, new_ids, step_counts)
     assert all(steps.get(n) == (None if n in SKIPPED_STEPS else original[n]) for n in original)
 
 
+@pytest.mark.usefixtures("without_step_log")
 def test_refused_replay_can_be_replaced_by_a_wider_skip(arguments):
     checkpoint, original = roll_back_job(arguments, [])
     arguments["transform"] = reject_rows([41])
@@ -66,6 +68,7 @@ def test_refused_replay_can_be_replaced_by_a_wider_skip(arguments):
     assert not {*list_row_ids(run_steps(arguments, 20)[0])} & {*original[12], *original[13]}
 
 
+@pytest.mark.usefixtures("without_step_log")
 def test_rows_after_the_skip_may_become_good_or_bad(arguments):
     _, original = roll_back_job(arguments, [9, 66])
     steps, _ = run_steps(arguments, 20, transform=reject_rows([9, 70]))
@@ -73,6 +76,7 @@ def test_rows_after_the_skip_may_become_good_or_bad(arguments):
 
 
 @CHANGES
+@pytest.mark.usefixtures("without_step_log")
 def test_later_run_refuses_moved_rows_of_a_replayed_skip(arguments, old_ids, new_ids):
     _, original = roll_back_job(arguments, old_ids)
     steps, _ = run_steps(arguments, 2, transform=reject_rows(old_ids))
@@ -103,6 +107,7 @@ def move_skipped_row(tmp_path):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the owner has the row's ID")
+@pytest.mark.usefixtures("without_step_log")
 def test_rebalance_delivers_no_row_of_a_large_skip(tmp_path, monkeypatch):
     def deliver_rows(loader):
         with suppress(TransformError):  # The owner's error would race with the other's delivery.
@@ -116,6 +121,7 @@ def test_rebalance_delivers_no_row_of_a_large_skip(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("is_large", [False, True])
+@pytest.mark.usefixtures("without_step_log")
 def test_rebalance_cannot_hide_a_skipped_row_on_another_rank(tmp_path, monkeypatch, is_large):
     def deliver_rows(loader):
         for batch in loader:
@@ -152,6 +158,7 @@ def run_packed_steps(arguments, bad_ids, step_count=None):
 
 @pytest.mark.parametrize(("old_ids", "new_ids"), [([], [402, 403]), ([402, 403], [])])
 @pytest.mark.parametrize("saved_step", [197, 198, 199])
+@pytest.mark.usefixtures("without_step_log")
 def test_later_bad_rows_do_not_change_the_replay_of_a_packed_tail(
     tail_arguments, old_ids, new_ids, saved_step
 ):
@@ -167,6 +174,7 @@ def test_later_bad_rows_do_not_change_the_replay_of_a_packed_tail(
     assert run_packed_steps(tail_arguments, old_ids)[0] == original
 
 
+@pytest.mark.usefixtures("without_step_log")
 def test_refused_replay_of_a_tail_can_be_replaced_by_a_wider_skip(tail_arguments):
     _, checkpoint = run_packed_steps(tail_arguments, [], 190)
     original, _ = run_packed_steps(tail_arguments, [], 9)
@@ -181,7 +189,7 @@ def test_refused_replay_of_a_tail_can_be_replaced_by_a_wider_skip(tail_arguments
     assert set(list_row_ids(steps)).isdisjoint(original[197])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no checkpoint records the tail")
+@pytest.mark.usefixtures("fails_without_step_log")
 def test_later_bad_rows_change_no_replay_of_a_tail_without_a_checkpoint(tail_arguments):
     _, checkpoint = run_packed_steps(tail_arguments, [], 190)
     with Loader(**tail_arguments, transform=reject_rows([])) as loader:
@@ -192,6 +200,7 @@ def test_later_bad_rows_change_no_replay_of_a_tail_without_a_checkpoint(tail_arg
         assert set(list_row_ids(steps)).isdisjoint(original[197])
 
 
+@pytest.mark.usefixtures("without_step_log")
 def test_a_skip_needs_no_excluded_file_of_later_steps(tail_arguments, tmp_path):
     def create_sources(**changes):
         return {"a": Source(index_location, {0: 3, 6: 2}, **changes), "b": other_source}

@@ -127,7 +127,7 @@ def test_repeated_skip_needs_no_filter_of_a_run_that_omitted_its_steps(arguments
     assert set(steps[5]).isdisjoint(list_row_ids(run_steps(arguments)[0]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that run's filter")
+@pytest.mark.usefixtures("fails_without_step_log")
 def test_skip_of_an_older_run_without_a_checkpoint_needs_its_filter(arguments):
     _, checkpoint = run_steps(arguments, 2)
     steps = read_steps(arguments, 4, 8)

@@ -1,4 +1,4 @@
-"""The replay with which the first run after a rollback finds the skipped rows."""
+"""The replay with which the first run after a rollback finds rows that no step log has."""
 
 import json
 import random
@@ -28,6 +28,8 @@ from tests.support.skip_jobs import (
     run_steps,
     skip_steps,
 )
+
+pytestmark = pytest.mark.usefixtures("without_step_log")
 
 
 def test_an_unchanged_run_transforms_each_row_once(arguments):

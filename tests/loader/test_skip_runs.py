@@ -195,6 +195,7 @@ def test_the_replay_uses_a_raised_bad_row_limit(tmp_path, arguments, batch_size)
     assert list_row_ids(steps) == good_ids[2 * 16 : 18 * 16] + good_ids[24 * 16 :]
 
 
+@pytest.mark.usefixtures("without_step_log")
 def test_a_launch_that_failed_in_its_replay_is_ignored(arguments):
     """It started with the skips of two branches, and only the first has stored rows."""
     arguments["transform"] = dict

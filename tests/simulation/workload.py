@@ -117,7 +117,7 @@ class Workload:
         """Return what `RunLog` needs to extend a job's exclusions."""
         files = CorpusFiles(
             bytes, str, lambda *_: [], None, self._extend_exclusions, self._get_exclusions
-        )
+        )._replace(read_row_ids=lambda *arguments: arguments[-1])  # Row IDs equal positions.
         return dict.fromkeys(self.lengths, files) if self._has_row_changes else {}
 
     def _get_exclusions(self, source, exclusions, *_):

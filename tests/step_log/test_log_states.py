@@ -20,7 +20,9 @@ from exactstream.order.state import DeferredSkip, OmittedSteps
 from exactstream.step_log import log as log_module
 from exactstream.step_log.builder import SegmentBuilder
 from exactstream.step_log.log import StepLog
+from exactstream.step_log.positions import Position, cut_step
 from exactstream.step_log.reports import LoggedPhase, select_phase_change
+from exactstream.step_log.rows import describe_items
 from exactstream.step_log.segments import Segment
 from tests.order.test_against_model import Scenario
 from tests.support.memory_job import MemoryJob, create_results, list_items
@@ -36,7 +38,7 @@ class LoggedJob(MemoryJob):
     def __init__(self, settings, state, world_size, get_lengths, generator):
         self.recorders = [ItemRecorder(0) for _ in range(world_size)]
         super().__init__(settings, state, world_size, get_lengths, generator, self.recorders)
-        self.log = StepLog("0-0", settings, state)
+        self.settings, self.log = settings, StepLog("0-0", settings, state)
         self.builder, self.segments, self.phases = SegmentBuilder(self.log), [], []
         change_phase, send_request = self.planner._change_phase, self.planner._send_request
         self.listed_rows, requests = Counter(), []
@@ -91,9 +93,16 @@ def describe_state(state):
     return [getattr(state, name) for name in (*STATE_FIELDS, "filtered_row_counts", "has_ended")]
 
 
+def list_fragments(matrices):
+    """A whole row's checksum is only sometimes computed."""
+    rows = ((name, *row) for name, matrix in matrices for row in matrix.tolist())
+    return sorted((*row, checksum * (row[-2] - row[-3] < row[-1])) for *row, checksum in rows)
+
+
 def run_logged_job(job):
     """Check the log at each step. Return the last checkpoint, and the delivered items by slot."""
     log, start_item, items, state = job.log, 0, {}, None
+    start_step = log.base_state.step
     for _ in range(job.generator.choice([1, 5, MAX_STEP_COUNT, MAX_STEP_COUNT])):
         if (steps := job.take_step()) is None:
             assert log.end_item == start_item or state is None
@@ -115,9 +124,21 @@ def run_logged_job(job):
         assert log.get_slots(start_item, step_stop).tolist() == sorted(slots)
         assert (log.get_checksums(start_item, step_stop) == checksums[slots.argsort()]).all()
         items.update(zip(slots.tolist(), itertools.chain(*map(list_items, steps)), strict=True))
+        position, lenient = (
+            Position("0-0", start_step, start_item),
+            replace(job.settings, drop_last=False),
+        )
+        extent = cut_step(log, job.settings, position) or cut_step(log, lenient, position)
+        assert (extent.stop_item, extent.next_position) == (
+            step_stop,
+            Position("0-0", state.step, stop_item),
+        )
+        logged = [(p.sources[i].settings.name, m) for p, i, _, m in describe_items(log, extent)]
+        built = [entry for step in steps for entry in step_rows.describe_step(step)]
+        assert list_fragments(logged) == list_fragments(built)  # Row IDs equal positions here.
         listed = [(i % len(steps), row) for i, row in log.list_bad_rows(0, stop_item)]
         assert Counter(listed) == job.listed_rows
-        start_item = stop_item
+        start_item, start_step = stop_item, state.step
     return state or job.save_checkpoint(), items
 
 

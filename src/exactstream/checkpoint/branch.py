@@ -1,7 +1,7 @@
 """One sequence of runs from a checkpoint, whose order gives skipped steps their rows."""
 
 from collections.abc import Callable, Iterable, Iterator
-from itertools import pairwise, takewhile
+from itertools import pairwise, takewhile, zip_longest
 
 from msgspec.structs import replace
 
@@ -12,6 +12,7 @@ from exactstream.checkpoint.records import (
 )
 from exactstream.checkpoint.retained import find_manifest
 from exactstream.checkpoint.skips import (
+    LoggedRun,
     RunOrder,
     SkipDefinition,
     SkipStore,
@@ -27,6 +28,7 @@ class Branch:
 
     `entries` has that checkpoint, and then the one that each later run resumed. `orders` has the
     orders of the first of these runs. `read_samples` takes the index of one, and source names.
+    `find_last_lineage` returns the lineage ID of the last run, if it is known.
 
     Attributes:
         runs: The order at the first checkpoint, and each later change of it.
@@ -41,6 +43,7 @@ class Branch:
         orders: list[RunOrder],
         run_number: int,
         read_samples: Callable[[int, set[str]], Samples],
+        find_last_lineage: Callable[[], str | None],
     ) -> None:
         self.entries, self.run_number = entries, run_number
         self._skip_store, self._manifest = skip_store, manifest
@@ -48,7 +51,7 @@ class Branch:
         self.runs: list[RunOrder] = []
         self._run_entries: list[CheckpointEntry] = []  # The checkpoint that each of `runs` resumed.
         self._run_indices: list[int] = []  # Of each of `runs` in `orders`.
-        self._read_samples = read_samples
+        self._read_samples, self._find_last_lineage = read_samples, find_last_lineage
         for index, (resumed, run) in enumerate(zip(entries, orders, strict=False)):
             if resumed.checkpoint_id == self._entry.checkpoint_id:
                 self.runs, self._run_entries, self._run_indices = [run], [self._entry], [index]
@@ -112,7 +115,22 @@ class Branch:
         definition = SkipDefinition(
             start, stop, checkpoint_id, runs, first_run_index, state, origin.settings, added_names
         )
-        return replace(definition, samples=tuple(self._iterate_samples(runs)))
+        samples, logged_runs = (
+            tuple(self._iterate_samples(runs)),
+            self._list_logged_runs(start, stop),
+        )
+        return replace(definition, samples=samples, logged_runs=logged_runs)
+
+    def _list_logged_runs(self, start: int, stop: int) -> tuple[LoggedRun, ...]:
+        logged_runs = []
+        for index, (entry, saved) in enumerate(zip_longest(self.entries, self.entries[1:])):
+            if max(start, entry.step) < min(stop, saved.step if saved else stop):
+                lineage_id = entry.lineage_id  # The first run has saved `entry`.
+                if index:
+                    lineage_id = saved.lineage_id if saved else self._find_last_lineage()
+                item_number = entry.item_number if lineage_id == entry.lineage_id else 0
+                logged_runs.append(LoggedRun(entry.step, lineage_id, item_number))
+        return tuple(logged_runs)
 
     def _has_other_functions(
         self, other_runs: list[RunOrder], other_samples: Iterable[Samples], stop_step: int

@@ -11,6 +11,7 @@ from exactstream.checkpoint.manifest import Manifest
 from exactstream.checkpoint.past_runs import (
     PastRun,
     find_delivered_step,
+    find_lineage_id,
     find_unskipped_step,
     list_past_runs,
     list_recent_runs,
@@ -178,6 +179,7 @@ class BranchSelector:
             orders,
             run.record.number,
             lambda index, names: self._orders.read_samples(lineage[index], names),
+            partial(find_lineage_id, self._skip_store.store, run.record),
         )
 
     def _describe_runs(self, runs: list[PastRun]) -> str:

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from exactstream.checkpoint.logged_steps import ReadRowIds
 from exactstream.checkpoint.names import get_file_table_name
 from exactstream.errors import ConfigurationError
 from exactstream.order.state import Exclusions, JobSettings, JobState, SourceSettings
@@ -64,6 +65,7 @@ class CorpusFiles(NamedTuple):
         check_added_rows: Takes the settings of a new source with `added_after`, and those of all
             sources. Raises `ConfigurationError` if another one of its location has its rows.
         report_later_build: Takes the pinned settings, and logs how to add the latest build's rows.
+        read_row_ids: See `ReadRowIds`.
     """
 
     encode_table: Callable[[], bytes]
@@ -91,6 +93,7 @@ class CorpusFiles(NamedTuple):
     )
     check_added_rows: Callable[[SourceSettings, Sequence[SourceSettings]], None] = lambda *_: None
     report_later_build: Callable[[SourceSettings], None] = lambda _: None
+    read_row_ids: ReadRowIds = lambda *_: None
 
 
 def pin_sources(

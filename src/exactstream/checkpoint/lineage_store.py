@@ -37,15 +37,9 @@ def read_snapshot_entries(store: Store, lineage_id: str) -> list[SnapshotEntry]:
         return []
 
 
-def find_snapshot_number(
-    store: Store, lineage_id: str, item_number: int | None, step: int | None = None
-) -> int:
-    """Return a segment with a snapshot that precedes `item_number`, or else `step`."""
-    if item_number == 0:
-        return 0
-    entries = read_snapshot_entries(store, lineage_id)
-    if item_number is None:  # A snapshot can lie inside its step.
-        return max((e.segment_number for e in entries if e.step < (step or 0)), default=0)
+def find_snapshot_number(store: Store, lineage_id: str, item_number: int) -> int:
+    """Return a segment with a snapshot that does not follow `item_number`."""
+    entries = read_snapshot_entries(store, lineage_id) if item_number else []
     return max((e.segment_number for e in entries if e.item_number <= item_number), default=0)
 
 
@@ -153,7 +147,13 @@ class LineageStore:
         """
         if item_number is None and step is None:
             item_number = self.item_number
-        first_number = find_snapshot_number(self.store, self.lineage_id, item_number, step)
+        entries = read_snapshot_entries(self.store, self.lineage_id)
+        earlier = (
+            e
+            for e in entries
+            if (e.step <= (step or 0) if item_number is None else e.item_number <= item_number)
+        )
+        first_number = max((entry.segment_number for entry in earlier), default=0)
         log, later_count = None, 0
         for segment in iterate_segments(self.store, self.lineage_id, first_number):
             log = log or self._create_log(segment)
@@ -166,8 +166,10 @@ class LineageStore:
                 and not (segment.number + 1 - first_number) % _READ_COUNT
             ):
                 break
-        if log is None and (first_number or self.item_number):
-            raise self._create_missing_error(first_number)
+        else:
+            number = log.next_segment_number if log else first_number
+            if (entries and number <= entries[-1].segment_number) or (self.item_number and not log):
+                raise self._create_missing_error(number)
         log = log or StepLog(self.lineage_id, self.settings, self.state)
         position = log.find_step_item(step or 0) if item_number is None else item_number
         if position is not None and position < log.start_item:
@@ -177,6 +179,21 @@ class LineageStore:
                 f"{log.find_item_step(log.start_item)}"
             )
         return log
+
+    def iterate_logs(self) -> Iterator[StepLog]:
+        """Yield one log after each further segment, from the launch's position on."""
+        number, log = find_snapshot_number(self.store, self.lineage_id, self.item_number), None
+        for segment in iterate_segments(self.store, self.lineage_id, number):
+            log = log or self._create_log(segment)
+            log.add_segment(segment)
+            if log.head_item >= self.item_number:
+                yield log
+
+    def check_item(self, item_number: int) -> None:
+        """Raise `CheckpointError` if `read_bad_rows` can no longer start at this position."""
+        number = find_snapshot_number(self.store, self.lineage_id, item_number)
+        if not find_segment(self.store, self.lineage_id, number):
+            raise self._create_missing_error(number)
 
     def read_bad_rows(self, start_item: int, stop_item: int) -> list[BadRow]:
         """Return those that position `stop_item` has passed and `start_item` has not."""

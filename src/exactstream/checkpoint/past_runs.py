@@ -123,6 +123,13 @@ def read_progress(skip_store: SkipStore, run: PastRun) -> RunProgress:
     return RunProgress(max(run.saved_step, stop_step), consumed_step)
 
 
+def find_lineage_id(store: Store, record: LogRecord) -> str | None:
+    """Return the lineage of the run that `record` has started, if it has recorded one."""
+    if isinstance(record, StartRecord) and record.group:
+        return record.group.lineage_id
+    return status.lineage_id if (status := find_status(store, record.number)) else None
+
+
 def find_status(store: Store, run_number: int) -> RunStatus | None:
     """Without a readable snapshot, the run counts as one that may have reached any step."""
     try:

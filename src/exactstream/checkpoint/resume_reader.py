@@ -27,7 +27,8 @@ from exactstream.checkpoint.skip_definition import upgrade_skips
 from exactstream.checkpoint.skips import SkipStore
 from exactstream.checkpoint.takedowns import UnwrittenObjects, check_takedowns
 from exactstream.order.resume import create_initial_state
-from exactstream.order.state import JobSettings, JobState
+from exactstream.order.shuffle import IntArray
+from exactstream.order.state import JobSettings, JobState, Phase
 from exactstream.storage import Store
 
 
@@ -110,7 +111,9 @@ class ResumeReader:
         if settings != saved:
             self.changes = [*self.changes, create_settings_change(store, entry, manifest, settings)]
         entry = upgrade_skips(skip_store, entry, manifest, last, settings)
-        self.resumption = Resumption(skip_store, entry, manifest, settings, self.exclusions, last)
+        self.resumption = Resumption(
+            skip_store, entry, manifest, settings, self.exclusions, last, self._read_row_ids
+        )
         return self.resumption.create_point()
 
     def write_skip_objects(self) -> None:
@@ -119,6 +122,12 @@ class ResumeReader:
 
     def list_checkpoint_skips(self, state: JobState) -> tuple[Skip, ...]:
         return self.resumption.list_checkpoint_skips(state) if self.resumption else ()
+
+    def _read_row_ids(
+        self, settings: JobSettings, phase: Phase, source_index: int, positions: IntArray
+    ) -> IntArray | None:
+        corpus = self._corpora.get(phase.sources[source_index].settings.name)
+        return corpus.read_row_ids(settings, phase, source_index, positions) if corpus else None
 
     def _find_exclusion_record(self, last: LogRecord | None) -> LogRecord | None:
         """This loader's unused earlier runs may have applied its row IDs to another build."""

@@ -9,9 +9,15 @@ from exactstream.checkpoint.exclusions import relocate_compiled_lists
 from exactstream.checkpoint.lineage_store import LineageStore
 from exactstream.checkpoint.lineages import open_lineage
 from exactstream.checkpoint.listed_errors import find_listed_error_types
+from exactstream.checkpoint.logged_steps import ReadRowIds
 from exactstream.checkpoint.manifest import Manifest
 from exactstream.checkpoint.records import CheckpointEntry, LogRecord, Skip
-from exactstream.checkpoint.skip_replay import ReplayResult, ReplayTask, SkipResolver
+from exactstream.checkpoint.skip_replay import (
+    ReplayResult,
+    ReplayTask,
+    SkipResolver,
+    resolve_logged_skip,
+)
 from exactstream.checkpoint.skip_selection import select_skips
 from exactstream.checkpoint.skips import (
     RunOrder,
@@ -48,7 +54,8 @@ class Resumption:
         manifest: Manifest,
         settings: JobSettings,
         exclusions: JobExclusions,
-        last: LogRecord | None = None,
+        last: LogRecord | None,
+        read_row_ids: ReadRowIds,
     ) -> None:
         self._last, self._manifest = last, manifest
         self.skip_store = skip_store
@@ -66,6 +73,7 @@ class Resumption:
             SkipResolver(skip_store, skip)
             for skip in pending.values()
             if skip_store.needs_replay(skip)
+            and not resolve_logged_skip(skip_store, skip, read_row_ids)
         ]
 
     def create_point(self) -> ResumePoint:

@@ -22,6 +22,7 @@ from exactstream.checkpoint.log import (
     read_record,
     run_requests,
 )
+from exactstream.checkpoint.logged_resume import RequestedStep, advance_point
 from exactstream.checkpoint.names import get_record_name
 from exactstream.checkpoint.record_writer import create_location_error, create_superseded_error
 from exactstream.checkpoint.records import (
@@ -62,6 +63,7 @@ class RunLogSettings:
     supersede: bool = False  # Whether `read_resume_point` may end a live run.
     check_volume: Callable[[], None] | None = None  # Raises if a location only seems new.
     record_volume: Callable[[], None] | None = None  # Stores the evidence for `check_volume`.
+    requested_step: RequestedStep | None = None  # Only for a `RunLog`.
 
 
 class LogUser:
@@ -176,6 +178,7 @@ class RunLog(LogUser):
         self.run_number = 0
         self._writer: CheckpointWriter | None = None
         self._predecessor: LogRecord | None = None
+        self._logged_chunks: list[BadRowChunk] = []  # From the checkpoint to `requested_step`.
         self._refused_log: RunLog | None = None  # The loader's first, while none has started.
 
     def set_predecessor(self, previous: "RunLog") -> None:
@@ -220,6 +223,7 @@ class RunLog(LogUser):
         self._writer = CheckpointWriter(
             self.store, record, self._run.world_size, self._reader.changes, self._segment_summary
         )
+        self._writer.uncommitted_chunks += self._logged_chunks
         return point
 
     def finish_replay(self, result: ReplayResult) -> ResumePoint:
@@ -262,6 +266,14 @@ class RunLog(LogUser):
     def _get_writer(self) -> CheckpointWriter:
         assert self._writer, "the run has not started"
         return self._writer
+
+    def _load_resume_point(self, *, is_starting: bool) -> ResumePoint:
+        point, last = super()._load_resume_point(is_starting=is_starting), self._last
+        if requested := self._run.requested_step:
+            if start := self._reader.first_unused_start:  # Those runs have delivered no step.
+                last = read_record(self.store, start.number - 1) if start.number > 1 else None
+            point, self._logged_chunks = advance_point(self.store, last, point, requested)
+        return point
 
     def _check_state_is_final(self, entry: CheckpointEntry) -> None:
         """`load_state_dict` may select another build, for which the row IDs are then meant."""

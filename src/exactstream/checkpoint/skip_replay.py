@@ -1,12 +1,15 @@
-"""Plans the replays with which a run finds the rows of skipped steps, and combines the results."""
+"""Finds the rows of skipped steps: in the step log, or else by replays that a run performs."""
 
 import sys
 from collections import defaultdict
+from itertools import zip_longest
 from typing import NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from exactstream.checkpoint.lineage_store import LineageStore
+from exactstream.checkpoint.logged_steps import ReadRowIds, read_logged_steps
 from exactstream.checkpoint.records import Skip
 from exactstream.checkpoint.skips import (
     ListedBadRows,
@@ -132,7 +135,8 @@ class SkipResolver:
             if not self._runs:
                 self._verification_task = self._plan_verification()
         if self.is_finished:
-            self._skip_store.add_resolution(self._skip, self._create_resolution(self._state))
+            arguments = (self._fragments, self._saved_settings, self._state, self._definition.stop)
+            self._skip_store.add_resolution(self._skip, _create_resolution(*arguments))
 
     def _add_run_result(self, result: ReplayResult) -> None:
         self._state, self._saved_settings = result.state, self._runs.pop(0).settings
@@ -163,19 +167,43 @@ class SkipResolver:
                 "another result than when those steps were delivered"
             )
 
-    def _create_resolution(self, state: JobState) -> SkipResolution:
-        sources = {
-            source.settings.name: SkippedSource(
-                encode_fragments(map(decode_fragments, parts)),
-                source,
-                list_positions(state, index, are_started=True).encode(),
-            )
-            for index, source in enumerate(state.phase.sources)
-            if (parts := self._fragments[source.settings.name])
-        }
-        has_ended = state.step < self._definition.stop or state.has_ended
-        weight_step = find_weight_step(self._saved_settings, state.phase, state.step - 1)
-        return SkipResolution(sources, has_ended, weight_step)
+
+def resolve_logged_skip(skip_store: SkipStore, skip: Skip, read_row_ids: ReadRowIds) -> bool:
+    """Add the resolution from the step log. Return False if that lacks any of the steps."""
+    definition, fragments = skip_store.read_definition(skip), defaultdict(list)
+    resolution = None
+    for run, following in zip_longest(definition.logged_runs, definition.logged_runs[1:]):
+        if not run.lineage_id:
+            return False
+        settings = next(r.settings for r in reversed(definition.runs) if r.step <= run.step)
+        state, stop = definition.state, following.step if following else definition.stop
+        lineage = LineageStore(skip_store.store, run.lineage_id, settings, state, run.item_number)
+        steps = range(definition.start, stop)
+        if not (found := read_logged_steps(lineage, run.step, steps, read_row_ids)):
+            return False
+        for name, matrix in found.fragments.items():
+            fragments[name].append(encode_fragments([matrix]))
+        if not following:
+            resolution = _create_resolution(fragments, settings, found.state, stop)
+            skip_store.add_resolution(skip, resolution)
+    return resolution is not None
+
+
+def _create_resolution(
+    fragments: dict[str, list[bytes]], settings: JobSettings, state: JobState, stop_step: int
+) -> SkipResolution:
+    """`state` follows the last of the skipped steps, which a run with `settings` had."""
+    sources = {
+        source.settings.name: SkippedSource(
+            encode_fragments(map(decode_fragments, parts)),
+            source,
+            list_positions(state, index, are_started=True).encode(),
+        )
+        for index, source in enumerate(state.phase.sources)
+        if (parts := fragments.get(source.settings.name))
+    }
+    weight_step = find_weight_step(settings, state.phase, state.step - 1)
+    return SkipResolution(sources, state.step < stop_step or state.has_ended, weight_step)
 
 
 def _has_short_split(settings: JobSettings, state: JobState) -> bool:

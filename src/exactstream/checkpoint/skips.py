@@ -1,6 +1,7 @@
 """The stored rows of skipped steps, and how each run withholds them.
 
-A rollback stores a `SkipDefinition`. The next run replays it and stores a `SkipResolution`.
+A rollback stores a `SkipDefinition`. The next run reads its steps from the step log, or replays
+them if that lacks them, and stores a `SkipResolution`.
 """
 
 from collections import Counter, defaultdict
@@ -85,6 +86,14 @@ def summarize_order(settings: JobSettings, state: JobState) -> OrderSummary:
     return OrderSummary(state.step, stop_epoch, checksum, state.sequence_checksum)
 
 
+class LoggedRun(Struct, frozen=True, array_like=True):
+    """A run has the items of a step log from `item_number` on, starting with `step`."""
+
+    step: int
+    lineage_id: str | None  # None if it is unknown, as before format 5.
+    item_number: int
+
+
 class SkipDefinition(Struct, frozen=True):
     """The order in which the steps from `start` up to `stop` have the rows to skip.
 
@@ -96,6 +105,7 @@ class SkipDefinition(Struct, frozen=True):
         row_key: If `runs` omitted these steps, the skip whose replay found their rows.
         samples: For each of `runs`, the known samples of the functions that it changed or added.
         later_order: That of the first checkpoint from `stop` on, or else of the branch's last one.
+        logged_runs: The runs that had these steps, by ascending step.
     """
 
     start: int
@@ -110,6 +120,7 @@ class SkipDefinition(Struct, frozen=True):
     samples: tuple[Samples, ...] = ()
     bad_rows: ListedBadRows = ListedBadRows()
     later_order: OrderSummary | None = None
+    logged_runs: tuple[LoggedRun, ...] = ()
 
     def add_samples(self, state: JobState, settings: JobSettings, first_index: int = 0) -> JobState:
         """Make a run with `settings` prove that it has the functions of `runs[first_index:]`.

@@ -38,6 +38,7 @@ class RunStatus(Struct, frozen=True):
     consumed_step: int | None = None  # `max_step` without replayed steps. None before format 4.
     stop_step: int | None = None  # Once a worker has ended: the first step that was not trained.
     idle_fraction: float | None = None  # That of `LoaderMetrics`.
+    lineage_id: str | None = None  # Of the run's step log, once it has opened that.
 
     def list_delaying_ranks(self) -> list[int]:
         missing = [rank for pending in self.pending_checkpoints for rank in pending.missing_ranks]

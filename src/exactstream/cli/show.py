@@ -74,8 +74,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add(
         "--read-data",
         action="store_true",
-        help="decode and transform all rows between the surrounding checkpoints; needed with "
-        "packing, and after the latest checkpoint",
+        help="decode and transform all rows between the surrounding checkpoints; needed only "
+        "for steps that the step log lacks, and for the ranks of packed or filtered rows",
     )
     add("--run-number", type=parse_index, help="whose steps to show after the latest checkpoint")
     add("--world-size", type=parse_count, metavar="COUNT", help="show each item's rank")

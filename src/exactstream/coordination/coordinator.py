@@ -298,7 +298,8 @@ class Coordinator:
     def _create_status(self, now: float) -> RunStatus | None:
         if not (self._writer and self._planner and self._collector):
             return None
-        return create_run_status(
+        log = self._log_waits.writer.log if self._log_waits else None
+        status = create_run_status(
             self._settings,
             self._writer.run_log.run_number,
             self.membership,
@@ -309,6 +310,7 @@ class Coordinator:
             now - get_idle_timeout_seconds(self._timeouts),
             self._stall_collector.stall,
         )
+        return replace(status, lineage_id=log.lineage_id if log else None)
 
     def _answer_request(
         self, connection: Connection, request: LivenessRequest | StatusRequest, now: float

@@ -10,6 +10,7 @@ import xxhash
 from exactstream import errors
 from exactstream.assignment.settings import BalanceSettings
 from exactstream.checkpoint.bad_rows import BadRowChunk
+from exactstream.checkpoint.logged_resume import RequestedStep
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.checkpoint.skip_replay import ReplayTask
 from exactstream.checkpoint.status import RunStatus
@@ -54,6 +55,7 @@ class RunSettings(msgspec.Struct, frozen=True):
     constructor_error: ErrorDescription | None = None  # If set, `job` is `NO_JOB`.
     index_locations: tuple[bytes, ...] = ()  # Of `job.sources`, if rank 0 selects their builds.
     balance: BalanceSettings | None = None
+    requested_step: RequestedStep | None = None
 
     @property
     def worker_count(self) -> int:

@@ -14,6 +14,7 @@ from exactstream.coordination.channel import (
     get_heartbeat_seconds,
     get_overdue_seconds,
 )
+from exactstream.coordination.log_tracker import LogTracker
 from exactstream.coordination.membership import WRONG_TOKEN_REASON
 from exactstream.coordination.messages import (
     NO_JOB,
@@ -32,6 +33,8 @@ from exactstream.coordination.messages import (
     Join,
     Leave,
     LocationMarker,
+    LogProgress,
+    PositionRequest,
     Reassignment,
     ReassignmentReply,
     Rejection,
@@ -130,6 +133,7 @@ class WorkerSession:
     ) -> None:
         self.channel = WorkerChannel(timeouts, now)
         self.stop_participant = StopParticipant()
+        self.log_tracker = LogTracker()
         self.delivery_event = threading.Event()  # Set once the first step needs no `SampleReceipt`.
         self.restart_event = threading.Event()  # Set once no `RestartDecision` is outstanding.
         self.restart_refusal: Exception | None = None
@@ -249,6 +253,10 @@ class WorkerSession:
         self._replay_report_time = self._timer_time
         self.channel.send_message(report)
 
+    def request_position(self, item_count: int) -> None:
+        if not self._final_error:
+            self.channel.send_message(PositionRequest(item_count))
+
     def vote_for_restart(self) -> None:
         if not self.restart_event.is_set():
             self.channel.send_message(RestartVote())
@@ -308,6 +316,7 @@ class WorkerSession:
         self.send_heartbeat()
         self._close_channel()
         cause = str(error or "the loader is closed")
+        self.log_tracker.end_waits(cause, error)
         if isinstance(error, RunSupersededError):
             self._refuse_checkpoints(error)
         elif not self._final_error:
@@ -338,6 +347,8 @@ class WorkerSession:
             self._handle_assignment(message)
         elif isinstance(message, Reassignment):
             self._handle_reassignment(message)
+        elif isinstance(message, LogProgress):
+            self.log_tracker.set_progress(message)
         elif isinstance(message, SampleReceipt):
             self.delivery_event.set()
         elif isinstance(message, HeartbeatReply):
@@ -381,6 +392,7 @@ class WorkerSession:
         self.delivery_event.set()
         self.restart_event.set()
         self._confirmation_end = self._confirmation_end or reason
+        self.log_tracker.end_waits(reason)
         self._refuse_checkpoints(CheckpointError(f"the checkpoint was refused: {reason}"))
         self.stop_participant.set_decision(None)
         if self.exchange:

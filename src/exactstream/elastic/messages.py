@@ -29,6 +29,7 @@ from exactstream.order.events import (
 )
 from exactstream.order.state import BadRow, BlockRecords, JobState
 from exactstream.order.steps import StepSummary
+from exactstream.step_log.positions import Position as Position
 from exactstream.step_log.reports import SlotReport
 
 
@@ -46,14 +47,6 @@ class HostedCoordinator(Struct, frozen=True, array_like=True):
 
     address: CoordinatorAddress
     priority: int
-
-
-class Position(Struct, frozen=True):
-    """`Batch.next_position`."""
-
-    lineage_id: str
-    step: int
-    item_number: int
 
 
 class Holding(Struct, frozen=True, array_like=True):

@@ -43,8 +43,7 @@ class SlotReport(Message, frozen=True):
 
     start_item: int
     stop_item: int
-    records: bytes = b""
-    filtered_counts: bytes = b""
+    matrices: list[bytes] = []
     bad_rows: list[PassedRow] = []
 
 

@@ -7,22 +7,24 @@ exactly one whole row needs no record.
 
 from bisect import bisect_left
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from operator import attrgetter
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from exactstream.order.events import PassedRow, SlotReport
-from exactstream.order.queues import BAD_ROW_COUNT, CURSOR, TOKEN_OFFSET
+from exactstream.order.packing import PackedSequences, count_fragment_tokens
+from exactstream.order.queues import BAD_ROW_COUNT, CURSOR, TOKEN_CHECKSUM, TOKEN_OFFSET
 from exactstream.order.ragged import EMPTY_INTEGERS, encode_runs, sum_groups
 from exactstream.order.shuffle import IntArray, derive_keys
 from exactstream.order.state import BadRow
-from exactstream.order.steps import CursorChanges, Step
+from exactstream.order.steps import AssembledRounds, CursorChanges, Step
 
-RECORD_WIDTH, FILTER_WIDTH = 4, 3
+MATRIX_WIDTHS = (4, 3, 6)  # Of the matrices of `ItemChanges`.
 _CHECKSUM_MULTIPLIER = 0x2545F4914F6CDD1D
 _SOURCE_BITS = 20
+_START, _ROW_LENGTH, _CHECKSUM = 1, 3, 4  # Columns of `PackedSequences.fragments`.
 
 
 class ItemChanges(NamedTuple):
@@ -33,45 +35,46 @@ class ItemChanges(NamedTuple):
     Attributes:
         records: The item number, the cursor's increase, and the new token offset and checksum.
         filtered_counts: The item number, a source index and a count of filtered rows.
+        fragments: The item number, and a row of `PackedSequences.fragments` in a form that is
+            mostly 0 where `records` implies it. See `decode_fragments`.
     """
 
-    records: IntArray = np.empty((0, RECORD_WIDTH), np.int64)
-    filtered_counts: IntArray = np.empty((0, FILTER_WIDTH), np.int64)
+    records: IntArray = np.empty((0, MATRIX_WIDTHS[0]), np.int64)
+    filtered_counts: IntArray = np.empty((0, MATRIX_WIDTHS[1]), np.int64)
+    fragments: IntArray = np.empty((0, MATRIX_WIDTHS[2]), np.int64)
     bad_rows: Sequence[PassedRow] = ()
 
     def select_items(self, start_item: int, stop_item: int) -> "ItemChanges":
         bounds, key = (start_item, stop_item), attrgetter("item_number")
-        return ItemChanges(
-            self.records[slice(*self.records[:, 0].searchsorted(bounds))],
-            self.filtered_counts[slice(*self.filtered_counts[:, 0].searchsorted(bounds))],
-            self.bad_rows[slice(*(bisect_left(self.bad_rows, n, key=key) for n in bounds))],
-        )
+        rows = self.bad_rows[slice(*(bisect_left(self.bad_rows, n, key=key) for n in bounds))]
+        return create_changes((m[slice(*m[:, 0].searchsorted(bounds))] for m in self[:3]), rows)
 
     def shift_items(self, offset: int) -> "ItemChanges":
         if not offset:
             return self
-        records, counts = self.records.copy(), self.filtered_counts.copy()
-        records[:, 0] += offset
-        counts[:, 0] += offset
         rows = [PassedRow(p.item_number + offset, p.split_id, p.row) for p in self.bad_rows]
-        return ItemChanges(records, counts, rows)
+        return create_changes((np.hstack([m[:, :1] + offset, m[:, 1:]]) for m in self[:3]), rows)
 
     def sort_items(self) -> "ItemChanges":
         """Return the one form that these changes have at any division of the splits."""
-        item_numbers, sources, counts = self.filtered_counts.T
         return ItemChanges(
             self.records[self.records[:, 0].argsort(kind="stable")],
-            _sum_filtered_rows(item_numbers, sources, counts),
+            _sum_filtered_rows(*self.filtered_counts.T),
+            self.fragments[self.fragments[:, 0].argsort(kind="stable")],
             sorted(self.bad_rows, key=attrgetter("item_number", "split_id")),
         )
+
+
+def create_changes(matrices: Iterable[IntArray], bad_rows: Sequence[PassedRow]) -> ItemChanges:
+    records, filtered_counts, fragments = matrices
+    return ItemChanges(records, filtered_counts, fragments, bad_rows)
 
 
 def concatenate_changes(parts: Sequence[ItemChanges]) -> ItemChanges:
     if len(parts) <= 1:
         return parts[0] if parts else ItemChanges()
-    records, filtered_counts, bad_rows = zip(*parts, strict=True)
-    rows = [row for part in bad_rows for row in part]
-    return ItemChanges(np.concatenate(records), np.concatenate(filtered_counts), rows)
+    *matrices, bad_rows = zip(*parts, strict=True)
+    return create_changes(map(np.concatenate, matrices), [row for rows in bad_rows for row in rows])
 
 
 def _sum_filtered_rows(item_numbers: IntArray, sources: IntArray, counts: IntArray) -> IntArray:
@@ -111,17 +114,16 @@ class ItemRecorder:
 
     def add_items(
         self,
-        occupied_slots: range | IntArray,
-        changes: CursorChanges,
-        ids: IntArray,
+        rounds: AssembledRounds,
         bad_rows: list[tuple[int, BadRow]],
         filtered_indices: IntArray,
     ) -> None:
-        """Add assembled rounds. The last three arguments are as in `Step` and `TakenItems`."""
+        """Add assembled rounds. The other arguments are as in `TakenItems`."""
+        changes, occupied_slots = rounds.changes, rounds.occupied_slots
         if not len(occupied_slots):
             return
         self._add_pass_ends(self._assembled_item)
-        slots, (_, split_ids, sources, _) = changes.slots, ids
+        slots, (_, split_ids, sources, _) = changes.slots, rounds.ids
         if isinstance(occupied_slots, range):
             numbers = slots + (self._assembled_item - occupied_slots.start)
         else:
@@ -130,12 +132,11 @@ class ItemRecorder:
         self._item_numbers = np.concatenate([self._item_numbers, numbers])
         checksums = compute_item_checksums(slots, sources, changes.values)
         self._checksums = np.concatenate([self._checksums, checksums])
-        part = ItemChanges(
-            _create_records(numbers, changes),
-            _sum_filtered_rows(
+        part = _describe_items(numbers, changes, rounds.rows)._replace(
+            filtered_counts=_sum_filtered_rows(
                 numbers[filtered_indices], sources[filtered_indices], np.ones_like(filtered_indices)
             ),
-            [PassedRow(numbers.item(i), split_ids.item(i), row) for i, row in bad_rows],
+            bad_rows=[PassedRow(numbers.item(i), split_ids.item(i), row) for i, row in bad_rows],
         )
         if any(map(len, part)):
             self._parts.append(part)
@@ -165,9 +166,11 @@ class ItemRecorder:
         parts = [self._later_changes, *(self._parts.popleft() for _ in range(len(self._parts)))]
         changes = concatenate_changes(parts)
         self._later_changes = changes.select_items(stop_item, 1 << 62)
-        records, counts, rows = changes.select_items(start_item, stop_item)
+        changes = changes.select_items(start_item, stop_item)
         self.reported_item = stop_item
-        return SlotReport(start_item, stop_item, records.tobytes(), counts.tobytes(), list(rows))
+        return SlotReport(
+            start_item, stop_item, [m.tobytes() for m in changes[:3]], list(changes.bad_rows)
+        )
 
     def _add_pass_ends(self, item_number: int) -> None:
         for source_index, filtered_count, bad_rows in self._pass_ends:
@@ -177,21 +180,62 @@ class ItemRecorder:
         self._pass_ends.clear()
 
 
-def _create_records(item_numbers: IntArray, changes: CursorChanges) -> IntArray:
-    queue_ids, values = changes.queue_ids, changes.values
-    start_cursors = changes.start.values[:, CURSOR]
-    if not values[:, TOKEN_OFFSET].any():  # Then no item has an increase of 0.
-        stop_cursors = start_cursors.copy()
-        stop_cursors[queue_ids] = values[:, CURSOR]
-        if (stop_cursors - start_cursors).sum() == len(queue_ids):
-            return ItemChanges().records
+def find_previous_cursors(queue_ids: IntArray, cursors: IntArray, start: IntArray) -> IntArray:
+    """Return each item's row of the cursor matrix before it, given those after it and `start`."""
     order = queue_ids.argsort(kind="stable")
-    ordered_ids, cursors = queue_ids[order], values[:, CURSOR][order]
-    is_first = np.diff(ordered_ids, prepend=-1) != 0
-    records = np.empty((len(order), RECORD_WIDTH), np.int64)
-    records[:, 0], records[:, 2:] = item_numbers, values[:, TOKEN_OFFSET:BAD_ROW_COUNT]
-    records[order, 1] = cursors - np.where(
-        is_first, start_cursors[ordered_ids], np.roll(cursors, 1)
-    )
-    selected: IntArray = records[(records[:, 1] != 1) | (records[:, 2] != 0) | (records[:, 3] != 0)]
-    return selected
+    is_repeated = np.diff(queue_ids[order]) == 0
+    previous: IntArray = start[queue_ids]
+    previous[order[1:][is_repeated]] = cursors[order[:-1][is_repeated]]
+    return previous
+
+
+def decode_fragments(
+    stored: IntArray, offsets: IntArray, previous: IntArray, cursors: IntArray
+) -> IntArray:
+    """Return `PackedSequences.fragments` for items whose first fragments are at `offsets`.
+
+    `previous` and `cursors` have each item's row of the cursor matrix before and after it.
+    """
+    fragments = stored[:, 1:].copy()
+    fragments[offsets[:-1], _START] += previous[:, TOKEN_OFFSET]
+    fragments[:, _ROW_LENGTH] += fragments[:, _START] + count_fragment_tokens(fragments, offsets)
+    fragments[:, _CHECKSUM] ^= _predict_checksums(offsets, previous, cursors)
+    return fragments
+
+
+def _encode_fragments(
+    item_numbers: IntArray, sequences: PackedSequences, previous: IntArray, cursors: IntArray
+) -> IntArray:
+    fragments, offsets = sequences.fragments.copy(), sequences.fragment_offsets
+    lengths = count_fragment_tokens(fragments, offsets)
+    fragments[lengths == fragments[:, _ROW_LENGTH], _CHECKSUM] = 0  # It may not be computed.
+    fragments[:, _CHECKSUM] ^= _predict_checksums(offsets, previous, cursors)
+    fragments[:, _ROW_LENGTH] -= fragments[:, _START] + lengths
+    fragments[offsets[:-1], _START] -= previous[:, TOKEN_OFFSET]
+    return np.column_stack([item_numbers.repeat(np.diff(offsets)), fragments])
+
+
+def _predict_checksums(offsets: IntArray, previous: IntArray, cursors: IntArray) -> IntArray:
+    checksums, has_checksum = np.zeros(offsets[-1], np.int64), cursors[:, TOKEN_CHECKSUM] != 0
+    checksums[offsets[:-1]] = previous[:, TOKEN_CHECKSUM]
+    checksums[offsets[1:][has_checksum] - 1] = cursors[has_checksum, TOKEN_CHECKSUM]
+    return checksums
+
+
+def _describe_items(
+    item_numbers: IntArray, changes: CursorChanges, items: list[Any] | PackedSequences
+) -> ItemChanges:
+    """Return the `records` and `fragments`."""
+    queue_ids, values, start = changes.queue_ids, changes.values, changes.start.values
+    if isinstance(items, list):
+        stop_cursors = start[:, CURSOR].copy()
+        stop_cursors[queue_ids] = values[:, CURSOR]
+        if (stop_cursors - start[:, CURSOR]).sum() == len(queue_ids):  # No row was skipped.
+            return ItemChanges()
+    previous = find_previous_cursors(queue_ids, values, start)
+    records = np.column_stack([item_numbers, values[:, :BAD_ROW_COUNT]])
+    records[:, 1] -= previous[:, CURSOR]
+    result = ItemChanges(records[(records[:, 1:] != (1, 0, 0)).any(axis=1)])
+    if isinstance(items, list):
+        return result
+    return result._replace(fragments=_encode_fragments(item_numbers, items, previous, values))

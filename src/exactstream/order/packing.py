@@ -188,6 +188,13 @@ class _SequenceView(PackedSequence):
         return {name: values[selection] for name, values in fields.items()}
 
 
+def count_fragment_tokens(fragments: IntArray, fragment_offsets: IntArray) -> IntArray:
+    """Return the length of each fragment. The arguments are those of a `PackedSequences`."""
+    lengths: IntArray = np.diff(fragments[:, 2], prepend=0)
+    lengths[fragment_offsets[:-1]] = fragments[fragment_offsets[:-1], 2]
+    return lengths
+
+
 def concatenate_sequences(parts: Sequence[PackedSequences]) -> PackedSequences:
     has_fields = any(part.fields for part in parts)
     return PackedSequences(

@@ -350,7 +350,7 @@ class Sequencer:
             self.builder.add_filtered_rows(slots[indices], sources[indices])
         rounds = AssembledRounds(taken.items, np.array(ids), changes, occupied_slots)
         if self._recorder:
-            self._recorder.add_items(occupied_slots, changes, rounds.ids, taken.bad_rows, indices)
+            self._recorder.add_items(rounds, taken.bad_rows, indices)
         self.builder.add_rounds(rounds)
         self.builder.build_steps(self._get_min_remaining_item_count())
 

@@ -9,6 +9,7 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 import zstandard
 
+from exactstream.order.packing import count_fragment_tokens
 from exactstream.order.ragged import encode_runs
 from exactstream.order.row_ranges import RowRanges, encode_ascending
 from exactstream.order.shuffle import IntArray
@@ -23,19 +24,30 @@ _TOKEN_BITS = 32
 
 def describe_step(step: Step) -> Iterator[tuple[str, IntArray]]:
     """Yield the name of each source in a rank's `step`, with the matrix of its fragments."""
-    row_ids, split_ids, sources, epochs = step.ids
-    fields: list[int | IntArray] = [0, row_ids, 0, 1, 1, 0]
-    if not isinstance(step.rows, list):
-        offsets = step.rows.fragment_offsets
-        _, split_ids, sources, epochs = step.ids.repeat(np.diff(offsets), axis=1)
-        row_ids, starts, ends, row_lengths, checksums = step.rows.fragments.T
-        sequence_offsets = np.roll(ends, 1)
-        sequence_offsets[offsets[:-1]] = 0
-        stops = starts + ends - sequence_offsets
-        fields = [sequence_offsets, row_ids, starts, stops, row_lengths, checksums]
-    matrix = np.stack(np.broadcast_arrays(step.step, split_ids, epochs, *fields), axis=1)
+    packed = (
+        None if isinstance(rows := step.rows, list) else (rows.fragment_offsets, rows.fragments)
+    )
+    sources, matrix = describe_rows(step.step, step.ids, packed)
     for source in np.unique(sources).tolist():
         yield step.all_source_names[source], matrix[sources == source]
+
+
+def describe_rows(
+    step: int, ids: IntArray, packed: tuple[IntArray, IntArray] | None
+) -> tuple[IntArray, IntArray]:
+    """Return each fragment's source index, and the matrix.
+
+    `ids` is as in `Step`. `packed` has the offsets and the fragments of a `PackedSequences`.
+    """
+    row_ids, split_ids, sources, epochs = ids
+    fields: list[int | IntArray] = [0, row_ids, 0, 1, 1, 0]
+    if packed:
+        offsets, fragments = packed
+        _, split_ids, sources, epochs = ids.repeat(np.diff(offsets), axis=1)
+        row_ids, starts, ends, row_lengths, checksums = fragments.T
+        lengths = count_fragment_tokens(fragments, offsets)
+        fields = [ends - lengths, row_ids, starts, starts + lengths, row_lengths, checksums]
+    return sources, np.stack(np.broadcast_arrays(step, split_ids, epochs, *fields), axis=1)
 
 
 def encode_fragments(matrices: Iterable[IntArray]) -> bytes:

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from exactstream.assignment.steps import assign_step
+from exactstream.checkpoint.logged_steps import LoggedSteps
 from exactstream.exchange.items import describe_items
 from exactstream.index import Index
 from exactstream.options import BalanceOptions, create_balance_settings
@@ -63,6 +64,17 @@ def group_fragments(source_name: str, matrix: IntArray, is_packed: bool) -> Iter
             item.packed_row_ids, item.first_token_offset = row_ids, token_offsets[0]
             item.token_offsets = token_offsets
         yield item
+
+
+def describe_logged_steps(logged: LoggedSteps, is_packed: bool) -> list[ReplayedStep]:
+    items: dict[int, StepItem] = {}
+    for name, matrix in logged.fragments.items():
+        numbers = logged.item_numbers[name][matrix[:, step_rows.SEQUENCE_OFFSET] == 0].tolist()
+        items.update(zip(numbers, group_fragments(name, matrix, is_packed), strict=True))
+    return [
+        ReplayedStep(e.step, e.epoch, False, [items[n] for n in range(e.start_item, e.stop_item)])
+        for e in logged.extents
+    ]
 
 
 def describe_step(step: Step, split_count: int, assignment: RankAssignment | None) -> ReplayedStep:

@@ -13,13 +13,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from exactstream.checkpoint.records import CheckpointEntry, Skip
+from exactstream.checkpoint.skips import LoggedRun
 from exactstream.errors import ConfigurationError
 from exactstream.index import Index
 from exactstream.options import PrefetchOptions
 from exactstream.order.buffers import RowResults, SkippedRows
 from exactstream.order.events import PlannerEvent, ProbeRequest, SequencerEvent
 from exactstream.order.layout import LayoutCache
-from exactstream.order.layout_base import Layout
 from exactstream.order.planner import Planner
 from exactstream.order.queues import CURSOR
 from exactstream.order.resume import create_resumed_state
@@ -32,6 +32,7 @@ from exactstream.order.steps import Step, StepBoundary
 from exactstream.pipeline.row_processor import RowProcessor
 from exactstream.pipeline.scheduler import Scheduler
 from exactstream.pipeline.settings import PipelineSettings
+from exactstream.reading.pass_rows import locate_row_ids
 from exactstream.threads import map_requests
 from exactstream.transform.bad_rows import BadRowRecorder
 from exactstream.transform.digests import compute_value_digest
@@ -51,6 +52,7 @@ class Interval(NamedTuple):
     withheld_skips: tuple[Skip, ...]
     steps: range  # The requested ones that it has.
     entries: Sequence[CheckpointEntry] = ()  # Those that list its bad rows.
+    logged_run: LoggedRun | None = None
 
 
 class InexactQueue(NamedTuple):
@@ -255,7 +257,7 @@ class RowIdJob(SingleRankJob):
             source_demands, index = demands * (queue_sources == source), self._indexes[name]
             queue_ids, counts, positions = sequencer.list_next_positions(source_demands)
             layout = self._layouts.get_layout(sequencer.schedule.phase, source, index)
-            yield name, epoch, queue_ids, counts, _locate_row_ids(index, layout, positions)
+            yield name, epoch, queue_ids, counts, locate_row_ids(index, layout, positions)
 
     def _handle_event(self, event: PlannerEvent) -> None:
         self.sequencer.handle_event(event)
@@ -284,14 +286,3 @@ def _describe_position(state: JobState) -> object:
     slot = state.slot - phase.first_round * state.split_count
     phase = replace(phase, first_round=0, sources=sources)
     return slot, phase, state.split_tables, state.token_ranges
-
-
-def _locate_row_ids(index: Index, layout: Layout, positions: IntArray) -> IntArray:
-    segment_ids, offsets = layout.locate_positions(positions)
-    distinct_ids = np.unique(segment_ids).tolist()
-    tables = map_requests(
-        index.read_block_row_counts, distinct_ids, is_concurrent=index.has_high_latency
-    )
-    row_counts = dict(zip(distinct_ids, tables, strict=True))
-    locations = layout.locate_rows(segment_ids, offsets, row_counts.__getitem__)
-    return index.row_map.find_row_ids(locations.stored_positions)

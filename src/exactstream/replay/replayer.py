@@ -12,23 +12,28 @@ from exactstream.checkpoint.bad_rows import iterate_segments
 from exactstream.checkpoint.branch_selection import BranchSelector
 from exactstream.checkpoint.exclusions import read_exclusions
 from exactstream.checkpoint.history import CheckpointHistory
+from exactstream.checkpoint.lineage_store import LineageStore
 from exactstream.checkpoint.listed_errors import find_listed_error_types
 from exactstream.checkpoint.log import read_records
+from exactstream.checkpoint.logged_steps import read_logged_steps
 from exactstream.checkpoint.manifest import read_manifest, read_settings_changes
 from exactstream.checkpoint.records import CheckpointEntry, Skip, find_fork_record
-from exactstream.checkpoint.skips import RunOrder, SkipStore, list_saved_skips
+from exactstream.checkpoint.skips import LoggedRun, RunOrder, SkipStore, list_saved_skips
 from exactstream.errors import CheckpointError, ConfigurationError
 from exactstream.index import Index
 from exactstream.order import step_rows
 from exactstream.order.resume import create_initial_state, create_resumed_state
 from exactstream.order.schedule_base import compute_shares
-from exactstream.order.state import JobSettings, JobState, get_job_epoch
+from exactstream.order.shuffle import IntArray
+from exactstream.order.state import JobSettings, JobState, Phase, get_job_epoch
 from exactstream.order.steps import Step
+from exactstream.reading.pass_rows import read_pass_row_ids
 from exactstream.replay.interval_replay import IntervalReplay
 from exactstream.replay.items import (
     RankAssignment,
     ReplayedStep,
     StepItem,
+    describe_logged_steps,
     group_fragments,
     locate_items,
 )
@@ -81,7 +86,7 @@ class StepReplayer:
         transform_pool: TransformPool | None = None,
         assignment: RankAssignment | None = None,
     ) -> Iterator[ReplayedStep]:
-        """Yield `steps`. Packing, and steps after the latest checkpoint, need `reads_data`."""
+        """Yield `steps`. Without `reads_data` and `assignment`, the step log supplies them."""
         skipped = [range(*bounds) for bounds in self._lineage[-1].skipped_steps]
         while steps:
             interval = self._get_interval(steps)
@@ -108,7 +113,8 @@ class StepReplayer:
                 lost_row_count = self._count_bad_rows(interval.entries) - len(bad_rows)
                 found = replay.replay_from_data(transform_pool, bad_rows, lost_row_count)
             else:
-                found = list(map(replay.describe_step, self._replay_from_list(replay)))
+                found = [] if assignment else self._read_log(interval, replay.steps, builds)
+                found = found or list(map(replay.describe_step, self._replay_from_list(replay)))
             if not found:
                 raise ConfigurationError(f"the job ends before step {steps.start}")
             for step in found:
@@ -121,6 +127,32 @@ class StepReplayer:
     def _error_types(self) -> tuple[str, ...]:
         state = read_manifest(self._store, self._retained[-1]).state
         return (*find_listed_error_types(self._store, state), *self._bad_row_errors)
+
+    def _read_log(
+        self, interval: Interval, steps: range, builds: Mapping[str, Index]
+    ) -> list[ReplayedStep]:
+        """Return no step if the log lacks any, or if an index is not the job's."""
+
+        def read_row_ids(
+            job: JobSettings, phase: Phase, index: int, positions: IntArray
+        ) -> IntArray | None:
+            build = builds.get(phase.sources[index].settings.name)
+            return read_pass_row_ids(build, job, phase, index, positions) if build else None
+
+        settings, start, run = interval.settings, interval.start, interval.logged_run
+        if not (run and run.lineage_id):
+            return []
+        lineage = LineageStore(self._store, run.lineage_id, settings, start, run.item_number)
+        logged, sources = (
+            read_logged_steps(lineage, run.step, steps, read_row_ids),
+            start.phase.settings_by_name,
+        )
+        if not logged or any(
+            name not in builds or builds[name].fingerprint != sources[name].fingerprint
+            for name in logged.fragments
+        ):
+            return []
+        return describe_logged_steps(logged, settings.packing is not None)
 
     def _read_omitted_steps(
         self, skips: list[Skip], steps: range, interval: Interval, indexes: Mapping[str, Index]
@@ -177,9 +209,11 @@ class StepReplayer:
         first_index = self._lineage.index(self._retained[index - 1]) + 1 if index else 0
         entries = self._lineage[first_index : self._lineage.index(entry) + 1]
         steps = range(steps.start, min(steps.stop, stop.step))
-        return Interval(
-            _remove_unused_weights(change.settings, stop), start, stop, skips, steps, entries
-        )
+        is_continued = index > 0 and self._retained[index - 1].lineage_id == entry.lineage_id
+        item_number = self._retained[index - 1].item_number if is_continued else 0
+        logged_run = LoggedRun(start.step, entry.lineage_id, item_number)
+        settings = _remove_unused_weights(change.settings, stop)
+        return Interval(settings, start, stop, skips, steps, entries, logged_run)
 
     def _find_unsaved_interval(self, steps: range) -> Interval:
         """Use the order in which a rollback would skip the first of `steps`."""
@@ -206,7 +240,8 @@ class StepReplayer:
         start = self._skip_store.resume_state(run, definition.saved_settings, definition.state)
         stop_step = min([steps.stop, *(r.step for r in branch.runs if r.step > steps.start)])
         steps = range(steps.start, stop_step)
-        return Interval(run.settings, start, None, run.withheld_skips, steps)
+        logged_run = next(iter(definition.logged_runs), None)
+        return Interval(run.settings, start, None, run.withheld_skips, steps, (), logged_run)
 
     def _select_builds(self, indexes: Mapping[str, Index], state: JobState) -> dict[str, Index]:
         """Return the builds that `state` names, where they exist, with its exclusions."""
@@ -238,7 +273,8 @@ class StepReplayer:
                     return found
         raise ConfigurationError(
             f"replaying step {replay.steps.start} needs the data files and the job's transform "
-            f"(--read-data), because {reason}"
+            f"(--read-data), because {reason}, and "
+            + ("the step log has no ranks" if replay.assignment else "the step log lacks it")
         )
 
     def _read_bad_row_ids(

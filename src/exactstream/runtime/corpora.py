@@ -35,6 +35,7 @@ from exactstream.index.token_header_check import check_token_headers
 from exactstream.index.tombstone_list import Tombstones
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.state import Exclusions, SourceSettings
+from exactstream.reading.pass_rows import read_pass_row_ids
 from exactstream.runtime.replaced_indexes import pin_source
 from exactstream.storage.posix import PosixStore
 
@@ -66,6 +67,7 @@ def describe_corpora(
             corpus.check_equal_files,
             corpus.check_added_rows,
             corpus.report_later_build,
+            read_row_ids=partial(read_pass_row_ids, index),
         )
     return corpora
 

@@ -151,9 +151,9 @@ class ElasticBackend(LoaderBackend):
             raise StopIteration
         step, boundary, start = entry.step, entry.step.boundary, group.start
         assert start
-        batch = Batch(step, entry.collated, self.resources.batch_format, self.batch_owner, start)
         position = Position(start.position.lineage_id, boundary.step, boundary.slot)
-        batch.next_position = msgspec.structs.asdict(position)
+        arguments = (self.resources.batch_format, self.batch_owner, start)
+        batch = Batch(step, entry.collated, *arguments, lambda _: msgspec.structs.asdict(position))
         run.call_with_time(group.membership.record_consumption, position)
         counters.count_consumed_step(step)
         counters.count_delivered_step(step, group.membership.request.world_size)

@@ -113,4 +113,5 @@ def create_run_log_settings(
         resources.supersede and resources.saves_checkpoints and resources.topology.worker == 0,
         partial(check_volume, resources.checkpoint_store, indexes),
         partial(record_volume, resources.checkpoint_store, indexes),
+        settings.requested_step,
     )

@@ -4,9 +4,11 @@ import logging
 import os
 import threading
 from functools import partial
+from typing import Any
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
+from exactstream.checkpoint.logged_resume import RequestedStep
 from exactstream.checkpoint.records import Checkpoint, CheckpointEntry
 from exactstream.checkpoint.run_log import RunLog
 from exactstream.checkpoint.skip_replay import ReplayTask
@@ -23,6 +25,7 @@ from exactstream.errors import DataError, LaunchError, TooManyBadRowsError
 from exactstream.metrics import Stall
 from exactstream.order.events import PlannerEvent, SequencerEvent
 from exactstream.order.state import JobSettings, JobState
+from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.step_queue import ResumeBlocks
 from exactstream.runtime.balance import warn_about_idle_ranks
 from exactstream.runtime.base_run import BaseRun
@@ -59,13 +62,17 @@ class Run(BaseRun):
     stage: ExchangeStage  # Set with `split_count`.
 
     def __init__(
-        self, resources: LoaderResources, checkpoint_id: str | None, previous_run: "Run | None"
+        self,
+        resources: LoaderResources,
+        requested: str | RequestedStep | None,
+        previous_run: "Run | None",
     ) -> None:
         super().__init__(resources.options.timeouts)
         topology = resources.topology
         self.resumed_checkpoint: Checkpoint | None = None
         self.run_number = 0
         self.split_count = 0
+        self.has_requested_step = isinstance(requested, RequestedStep)
         self.call_monitors: list[CallMonitor] = []
         self.boundary_references = BoundaryReferences()
         self.delivery = StepDelivery(
@@ -84,9 +91,10 @@ class Run(BaseRun):
             topology.world_size,
             topology.replica_count,
             resources.saves_checkpoints,
-            checkpoint_id,
+            requested if isinstance(requested, str) else None,
             index_locations=resources.list_index_locations(),
             balance=resources.balance_settings,
+            requested_step=requested if isinstance(requested, RequestedStep) else None,
         )
         self._rendezvous = rendezvous = create_rendezvous(resources, settings)
         run_log = None if topology.worker else create_run_log(resources, settings)
@@ -117,6 +125,17 @@ class Run(BaseRun):
     def should_stop(self, step: int) -> bool:
         self.delivery.check_usable()
         return self._network.session.stop_participant.should_stop(step)
+
+    def wait_for_position(self, boundary: StepBoundary) -> dict[str, Any]:
+        """Return `Batch.next_position` once the step log has it."""
+        session, item_count = self._network.session, boundary.item_number
+        timeout_seconds = self._resources.options.timeouts.checkpoint_seconds
+        request = partial(self._network.call_soon, session.request_position, item_count)
+        progress = session.log_tracker.wait_for_items(item_count, request, timeout_seconds)
+        item_number = progress.first_item_number + item_count
+        return asdict(
+            RequestedStep(boundary.step, progress.lineage_id, item_number, self.run_number)
+        )
 
     def get_stall(self) -> Stall | None:
         return self._network.session.stall if self.lifecycle.is_running else None

@@ -111,7 +111,7 @@ class PendingSkipCheck:
                 raise TransformError(
                     f"row {row_id} of source {table.source!r} belongs to skip_steps, but step "
                     f"{step.step} shows that it has moved, so an earlier row has another result "
-                    f"than in the skip's replay. {RESTORE_REMEDY}. Or pass a new "
+                    f"than when its rows were stored. {RESTORE_REMEDY}. Or pass a new "
                     "transform_version, with the previous one in accepted_transform_versions, "
                     "which withholds the skipped rows by their IDs"
                 )

@@ -4,7 +4,10 @@ from collections.abc import Mapping
 from contextlib import suppress
 from typing import Any
 
+import msgspec
+
 from exactstream.checkpoint.log import read_last_record
+from exactstream.checkpoint.logged_resume import RequestedStep
 from exactstream.checkpoint.records import (
     SAVED_MODEL_STEP_KEY,
     STATE_DICT_METADATA,
@@ -40,6 +43,15 @@ def get_checkpoint_id(state: Mapping[str, Any]) -> str:
             f"state mismatch: checkpoint has step {step_text}, state has {state.get('step')!r}"
         )
     return checkpoint_id
+
+
+def _find_requested_step(state: object) -> RequestedStep | None:
+    """Return None unless `state` is a `Batch.next_position`, or has only a step."""
+    with suppress(msgspec.ValidationError):
+        requested = msgspec.convert(state, RequestedStep)
+        numbers = (requested.step, requested.item_number or 0, requested.run_number)
+        return requested if all(0 <= number < 1 << 62 for number in numbers) else None
+    return None
 
 
 class StateDictTracker:
@@ -93,16 +105,21 @@ class StateDictTracker:
             self._has_refused_resume = True
             raise create_missing_state_error(checkpoint.step)
 
-    def choose_restart(self, run: Run, state: Mapping[str, Any] | None) -> str | None:
-        """Return the checkpoint ID of `state`, or None if `run` has started from it."""
+    def choose_restart(
+        self, run: Run, state: Mapping[str, Any] | None
+    ) -> str | RequestedStep | None:
+        """Return the step or checkpoint ID of `state`, or None if `run` has started from it."""
         if run.delivery.has_iterated:
             raise ConfigurationError("load_state_dict must be called before the first batch")
         if self._resources.checkpoint_store is None:
             raise ConfigurationError("load_state_dict needs a checkpoint_location")
-        checkpoint_id = NO_CHECKPOINT if state is None else get_checkpoint_id(state)
+        requested = _find_requested_step(state)
+        checkpoint_id = NO_CHECKPOINT if state is None or requested else get_checkpoint_id(state)
         # The arguments contradict the latest checkpoint, or an earlier state was refused.
         with suppress(ConfigurationError, DataError, CheckpointError):
             run.lifecycle.wait_until_started(may_restart=True)
+        if requested:
+            return requested
         checkpoint_id = checkpoint_id.removesuffix(f"{_UNLOADED_SUFFIX}{run.run_number}")
         if _UNLOADED_SUFFIX in checkpoint_id:
             raise ConfigurationError(
@@ -111,7 +128,8 @@ class StateDictTracker:
                 "pass None for a new model"
             )
         resumed_id = create_state_dict(run.resumed_checkpoint)["checkpoint_id"]
-        return None if run.lifecycle.is_started and checkpoint_id == resumed_id else checkpoint_id
+        is_resumed = run.lifecycle.is_started and not run.has_requested_step
+        return None if is_resumed and checkpoint_id == resumed_id else checkpoint_id
 
     def _needs_state(self, checkpoint: Checkpoint | None) -> bool:
         is_state_dict = checkpoint is not None and is_state_dict_metadata(checkpoint.metadata)

@@ -5,6 +5,7 @@ from concurrent.futures import Future
 from typing import Any
 
 from exactstream.batch import Batch
+from exactstream.checkpoint.logged_resume import RequestedStep
 from exactstream.checkpoint.records import Checkpoint, encode_metadata
 from exactstream.errors import ConfigurationError
 from exactstream.metrics import LoaderMetrics
@@ -64,7 +65,10 @@ class StaticBackend(LoaderBackend):
             self.is_exhausted = True
             raise StopIteration
         batch_format = resources.batch_format
-        batch = Batch(entry.step, entry.collated, batch_format, self.batch_owner, reference)
+        get_position = run.wait_for_position if resources.saves_checkpoints else None
+        batch = Batch(
+            entry.step, entry.collated, batch_format, self.batch_owner, reference, get_position
+        )
         self.last_batch_boundary = batch._boundary
         run.delivery.boundary_before_step = None
         return batch
@@ -82,7 +86,7 @@ class StaticBackend(LoaderBackend):
 
     def create_state(self, after_batch: Batch | None) -> dict[str, Any]:
         self._get_boundary(after_batch)
-        if not self.run.delivery.has_iterated:
+        if not (self.run.delivery.has_iterated or self.run.has_requested_step):
             return self._state.create_start_state(self.run)
         future = self.save_checkpoint(self._state.metadata, after_batch, None)
         return create_state_dict(future.result())
@@ -91,12 +95,12 @@ class StaticBackend(LoaderBackend):
         self._state.mark_saved(state)
 
     def load_state(self, state: Mapping[str, Any] | None) -> None:
-        if (checkpoint_id := self._state.choose_restart(self.run, state)) is not None:
+        if (requested := self._state.choose_restart(self.run, state)) is not None:
             self.run.wait_for_restart_decision()
             if self.is_closed:
                 raise ConfigurationError("the loader is closed")
             self.run.close_for_restart()
-            self._start_run(checkpoint_id, self.run)
+            self._start_run(requested, self.run)
             self.run.lifecycle.wait_until_started()
         self._state.is_loaded = True
 
@@ -110,9 +114,9 @@ class StaticBackend(LoaderBackend):
     def get_metrics(self) -> LoaderMetrics:
         return collect_metrics(self.run, self.resources.pipeline)
 
-    def _start_run(self, checkpoint_id: str | None, previous_run: Run | None) -> None:
+    def _start_run(self, requested: str | RequestedStep | None, previous_run: Run | None) -> None:
         try:
-            self.run = Run(self.resources, checkpoint_id, previous_run)
+            self.run = Run(self.resources, requested, previous_run)
         except BaseException:
             self.is_closed = True
             self.resources.close()

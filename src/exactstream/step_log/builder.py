@@ -5,7 +5,7 @@ from collections import deque
 import numpy as np
 
 from exactstream.order.events import SlotReport
-from exactstream.order.item_changes import FILTER_WIDTH, RECORD_WIDTH, ItemChanges
+from exactstream.order.item_changes import MATRIX_WIDTHS, ItemChanges, create_changes
 from exactstream.order.shuffle import IntArray
 from exactstream.step_log.log import StepLog
 from exactstream.step_log.reports import LoggedPhase
@@ -23,7 +23,7 @@ class SegmentBuilder:
 
     def add_report(self, owner: int, split_ids: IntArray | None, report: SlotReport) -> None:
         """Add an owner's next report. It needs no `split_ids`, since items determine splits."""
-        if report.records or report.filtered_counts or report.bad_rows:
+        if any(report.matrices) or report.bad_rows:
             reports = self._reports.setdefault(owner, deque())
             while reports and reports[-1].start_item >= report.start_item:  # It is repeated.
                 reports.pop()
@@ -40,11 +40,11 @@ class SegmentBuilder:
             while reports and reports[0].stop_item <= start_item:
                 reports.popleft()
             selected += (report for report in reports if report.start_item < stop_item)
-        changes = ItemChanges(
-            _join_matrices([report.records for report in selected], RECORD_WIDTH),
-            _join_matrices([report.filtered_counts for report in selected], FILTER_WIDTH),
-            [row for report in selected for row in report.bad_rows],
+        matrices = (
+            np.frombuffer(b"".join([r.matrices[i] for r in selected]), np.int64).reshape(-1, width)
+            for i, width in enumerate(MATRIX_WIDTHS)
         )
+        changes = create_changes(matrices, [row for report in selected for row in report.bad_rows])
         return (
             changes.sort_items().select_items(start_item, stop_item).shift_items(self._first_item)
         )
@@ -64,18 +64,13 @@ class SegmentBuilder:
         stop_item = max(start_item, min(stop_item, span.find_round_item(confirmed_round)))
         if stop_item == start_item and not phases:
             return None
-        records, filtered_counts, bad_rows = self.merge_reports(start_item, stop_item)
+        changes = self.merge_reports(start_item, stop_item)
         return Segment(
             number,
             start_item,
             stop_item,
             list(phases),
-            encode_matrix(records),
-            encode_matrix(filtered_counts),
-            list(bad_rows),
+            tuple(map(encode_matrix, changes[:3])),
+            list(changes.bad_rows),
             None if number % SNAPSHOT_INTERVAL else log.create_snapshot(),
         )
-
-
-def _join_matrices(parts: list[bytes], width: int) -> IntArray:
-    return np.frombuffer(b"".join(parts), np.int64).reshape(-1, width)

@@ -24,11 +24,10 @@ def describe_difference(
         )
         description = f"row {row.row_index} of {row.path!r} in source {row.source!r} {change}"
         differences.append((passed.item_number, 0, description))
-    if (
-        item := _find_first_difference(changes.filtered_counts, logged.filtered_counts)
-    ) is not None:
-        differences.append((item, 1, "the filter rejects other rows"))
-    if (item := _find_first_difference(changes.records, logged.records)) is not None:
+    record_item, filter_item, fragment_item = map(_find_first_difference, changes[:3], logged[:3])
+    if filter_item is not None:
+        differences.append((filter_item, 1, "the filter rejects other rows"))
+    for item in (item for item in (record_item, fragment_item) if item is not None):
         split_id = log.get_slots(item, item + 1).item() % log.split_count
         differences.append((item, 2, f"split {split_id} has other rows or tokens"))
     if not differences:

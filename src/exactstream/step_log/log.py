@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from exactstream.errors import DamagedCheckpointError
 from exactstream.order.batch_sizes import apply_targets
 from exactstream.order.changes import count_built_items
-from exactstream.order.item_changes import ItemChanges, concatenate_changes
+from exactstream.order.item_changes import ItemChanges, compute_item_checksums, concatenate_changes
 from exactstream.order.queues import TOKEN_OFFSET
 from exactstream.order.ragged import EMPTY_INTEGERS
 from exactstream.order.schedule_base import compute_shares
@@ -29,7 +29,7 @@ from exactstream.order.state import (
 from exactstream.order.transitions import PhaseTables, Transition
 from exactstream.step_log.reports import LoggedPhase
 from exactstream.step_log.segments import SNAPSHOT_INTERVAL, LogSnapshot, Segment
-from exactstream.step_log.spans import PhaseSpan
+from exactstream.step_log.spans import LoggedItems, PhaseSpan
 
 # The least distance between two states in memory, which bounds the work of `create_state`.
 _STATE_INTERVAL = 1 << 15
@@ -83,7 +83,7 @@ class StepLog:
             state.bad_row_counts,
             Counter(state.filtered_row_counts),
         )
-        self._states = [self._head]
+        self._states, self._last_listed = [self._head], self._head
         self._add_phases(snapshot.later_phases)
 
     @property
@@ -157,7 +157,10 @@ class StepLog:
 
     def create_snapshot(self) -> LogSnapshot:
         """Return the snapshot of the next segment. A reader supplies the fields that it omits."""
-        state = self.create_state(self.head_item, self.find_item_step(self.head_item))
+        step = self.find_item_step(self.head_item)
+        state = self.create_state(
+            self.head_item, step + (self.find_step_item(step) != self.head_item)
+        )
         state = replace(state, exclusions={}, pending_skip_rows=(), samples={}, earlier_samples={})
         index = self._head.phase_index
         phases = [self.get_phase(i) for i in range(index + 1, self.last_phase_index + 1)]
@@ -208,11 +211,25 @@ class StepLog:
             state, following, *_ = (*self._states[offset : offset + 2], self._head)
             count = min(stop_item, following.item_number) - state.item_number
             if state.checksums is None or len(state.checksums) < count:
-                self._advance_state(state, following.item_number, checksums := list[IntArray]())
-                state.checksums = np.concatenate(checksums)
+                found = self.list_items(state.item_number, following.item_number)
+                state.checksums = np.concatenate(
+                    [compute_item_checksums(i.slots, i.source_indices, i.cursors) for _, i in found]
+                )
             parts.append(state.checksums[start_item - state.item_number : count])
             start_item = state.item_number + count
         return np.concatenate(parts)
+
+    def list_items(self, start_item: int, stop_item: int) -> list[tuple[PhaseTables, LoggedItems]]:
+        """Return these items, with an entry for each phase that has some."""
+        self._check_range(start_item, stop_item)
+        state = self._states[self._find_state(start_item)]
+        found: list[tuple[PhaseTables, LoggedItems]] = []
+        if state.item_number < self._last_listed.item_number <= start_item:
+            state = self._last_listed
+        self._last_listed = self._advance_state(
+            self._advance_state(state, start_item), stop_item, found
+        )
+        return found
 
     def get_changes(self, start_item: int, stop_item: int) -> ItemChanges:
         first = bisect_right(self._changes, start_item, key=itemgetter(0))
@@ -289,8 +306,13 @@ class StepLog:
             yield span, range(max(start_item, span.first_item), next_item)
 
     def _advance_state(
-        self, state: _State, item_number: int, checksums: list[IntArray] | None = None
+        self,
+        state: _State,
+        item_number: int,
+        found: list[tuple[PhaseTables, LoggedItems]] | None = None,
     ) -> _State:
+        if item_number == state.item_number:
+            return state
         index, slot, tables, cursors = (
             state.phase_index,
             state.slot,
@@ -304,7 +326,9 @@ class StepLog:
                 tables = _change_phase(tables, span.logged, cursors)
             if items:
                 records = changes.select_items(items.start, items.stop).records
-                span.advance_cursors(cursors, items, records, checksums)
+                listed = span.advance_cursors(cursors, items, records, found is not None)
+                if listed and found is not None:
+                    found.append((tables, listed))
                 slot = span.get_slots(items.stop - 1, items.stop).item() + 1
         rows = (passed.row for passed in changes.bad_rows)
         counts = Counter((row.source, row.epoch) for row in rows if row.stage != DROPPED_STAGE)

@@ -5,7 +5,7 @@ import zstandard
 from msgspec import Struct
 
 from exactstream.order.events import PassedRow
-from exactstream.order.item_changes import FILTER_WIDTH, RECORD_WIDTH, ItemChanges
+from exactstream.order.item_changes import MATRIX_WIDTHS, ItemChanges, create_changes
 from exactstream.order.shuffle import IntArray
 from exactstream.order.state import JobState
 from exactstream.step_log.reports import LoggedPhase
@@ -17,7 +17,7 @@ class LogSnapshot(Struct, frozen=True):
     """What the segments before one contribute to it, so that a reader can start there.
 
     Attributes:
-        state: That of the segment's first position. Its step is the one that holds the next item.
+        state: That of the segment's first position. Its step is the first that starts no earlier.
         later_phases: Those after `phase_index` that earlier segments have.
         epoch_start: The first item and step of the job epoch, or those of the origin.
     """
@@ -35,16 +35,12 @@ class Segment(Struct, frozen=True, omit_defaults=True):
     start_item: int
     stop_item: int
     phases: list[LoggedPhase] = []
-    records: bytes = b""
-    filtered_counts: bytes = b""
+    matrices: tuple[bytes, ...] = (b"",) * len(MATRIX_WIDTHS)  # Those of `ItemChanges`.
     bad_rows: list[PassedRow] = []
     snapshot: LogSnapshot | None = None
 
     def decode_changes(self) -> ItemChanges:
-        records = _decode_matrix(self.records, RECORD_WIDTH)
-        return ItemChanges(
-            records, _decode_matrix(self.filtered_counts, FILTER_WIDTH), self.bad_rows
-        )
+        return create_changes(map(_decode_matrix, self.matrices, MATRIX_WIDTHS), self.bad_rows)
 
 
 def encode_matrix(matrix: IntArray) -> bytes:

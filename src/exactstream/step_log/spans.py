@@ -2,10 +2,10 @@
 
 from dataclasses import dataclass
 from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 
-from exactstream.order.item_changes import compute_item_checksums
 from exactstream.order.queues import BAD_ROW_COUNT, CURSOR, TOKEN_OFFSET
 from exactstream.order.ragged import encode_runs
 from exactstream.order.schedule import Schedule, create_schedule
@@ -15,6 +15,22 @@ from exactstream.order.state import JobSettings, Phase, get_job_epoch
 from exactstream.step_log.reports import LoggedPhase
 
 _MAX_ROUND_COUNT = 1 << 40
+
+
+class LoggedItems(NamedTuple):
+    """Consecutive items of one phase, with their rows of the cursor matrix after each.
+
+    Attributes:
+        queue_ids: The source index times the split count, plus the split ID.
+        start_cursors: The cursor matrix before the first item, by queue ID.
+    """
+
+    item_numbers: range
+    slots: IntArray
+    source_indices: IntArray
+    queue_ids: IntArray
+    cursors: IntArray
+    start_cursors: IntArray
 
 
 @dataclass
@@ -65,17 +81,18 @@ class PhaseSpan:
         return np.arange(slots.start, slots.stop) if isinstance(slots, range) else slots
 
     def advance_cursors(
-        self, cursors: IntArray, items: range, records: IntArray, checksums: list[IntArray] | None
-    ) -> None:
-        """Apply `items` to `cursors`, which are by source and split. Append their checksums."""
+        self, cursors: IntArray, items: range, records: IntArray, needs_items: bool
+    ) -> LoggedItems | None:
+        """Apply `items` to `cursors`, which are by source and split."""
         slots, split_count = self.get_slots(items.start, items.stop), self.split_count
         sources = self._get_sources(slots)
         queue_ids, flat = sources * split_count + slots % split_count, cursors.reshape(-1, 3)
         offsets = records[:, 0] - items.start
-        if checksums is None and not (records[:, 2].any() or flat[:, TOKEN_OFFSET].any()):
+        if not (needs_items or records[:, 2].any() or flat[:, TOKEN_OFFSET].any()):
             flat[:, CURSOR] += np.bincount(queue_ids, minlength=len(flat))
             np.add.at(flat[:, CURSOR], queue_ids[offsets], records[:, 1] - 1)
-            return
+            return None
+        start_cursors = flat.copy()
         values = np.zeros((len(slots), BAD_ROW_COUNT), np.int64)
         values[:, CURSOR] = 1
         values[offsets] = records[:, 1:]
@@ -87,8 +104,7 @@ class PhaseSpan:
         shifts = flat[distinct_ids, CURSOR] - (sums - increases)[stops - counts]
         values[order, CURSOR] = sums + shifts.repeat(counts)
         flat[distinct_ids] = values[order[stops - 1]]
-        if checksums is not None:
-            checksums.append(compute_item_checksums(slots, sources, values))
+        return LoggedItems(items, slots, sources, queue_ids, values, start_cursors)
 
     @cached_property
     def _occupied_slots(self) -> range | IntArray:

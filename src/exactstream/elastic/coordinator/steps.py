@@ -1,23 +1,10 @@
 """Divides the log's items into the steps of one world size."""
 
-from typing import NamedTuple
-
 from exactstream.elastic.messages import Position
 from exactstream.order.state import JobSettings, OmittedSteps, get_next_step
-from exactstream.order.steps import get_min_item_count
 from exactstream.step_log.log import StepLog
-
-
-class StepExtent(NamedTuple):
-    """A step has the items from `start_item` to `stop_item`, and drops those of `dropped_items`."""
-
-    step: int
-    epoch: int
-    start_item: int
-    stop_item: int
-    is_last_in_epoch: bool
-    dropped_items: range
-    next_position: Position
+from exactstream.step_log.positions import StepExtent as StepExtent
+from exactstream.step_log.positions import cut_step
 
 
 class StepCutter:
@@ -51,7 +38,9 @@ class StepCutter:
 
     def find_step(self) -> StepExtent | None:
         """Return the next step to deliver, or None at the end of the job or of the log."""
-        while (extent := self._cut_step(self.position)) and not self._is_delivered(extent):
+        while (extent := cut_step(self._log, self._job, self.position)) and not self._is_delivered(
+            extent
+        ):
             self.position = extent.next_position
             if not self.first_position and self.position.step >= self._first_step:
                 self.first_position = self.position
@@ -61,7 +50,7 @@ class StepCutter:
         while extent and following and not following.is_last_in_epoch:
             if not self._is_skipped(get_next_step(self._omitted_steps, following.step + 1)):
                 return extent
-            if not (following := self._cut_step(following.next_position)):
+            if not (following := cut_step(self._log, self._job, following.next_position)):
                 return None
         if extent and following:  # Skipped steps can end the epoch.
             return following._replace(
@@ -83,21 +72,3 @@ class StepCutter:
     def _is_delivered(self, extent: StepExtent) -> bool:
         has_items = extent.stop_item > extent.start_item
         return has_items and extent.step >= self._first_step and not self._is_skipped(extent.step)
-
-    def _cut_step(self, position: Position) -> StepExtent | None:
-        log, job, start = self._log, self._job, position.item_number
-        if start >= log.head_item:
-            return None
-        step = get_next_step(self._omitted_steps, position.step)
-        epoch, epoch_stop = log.find_epoch(start)
-        stop = start + job.get_batch_size(step)
-        next_count = get_min_item_count(job, get_next_step(self._omitted_steps, step + 1))
-        if stop + next_count <= (log.head_item + 1 if epoch_stop is None else epoch_stop):
-            following = Position(log.lineage_id, step + 1, stop)
-            return StepExtent(step, epoch, start, stop, False, range(0), following)
-        if epoch_stop is None:
-            return None
-        has_step = epoch_stop - start >= get_min_item_count(job, step)
-        stop = min(stop, epoch_stop) if has_step else start
-        following = Position(log.lineage_id, step + 1 if has_step else position.step, epoch_stop)
-        return StepExtent(step, epoch, start, stop, True, range(stop, epoch_stop), following)
