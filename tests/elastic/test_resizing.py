@@ -239,7 +239,6 @@ def test_new_launch_joins_at_or_after_the_resumed_checkpoint(create_job):
     job.train()
 
 
-@pytest.mark.xfail(strict=True, reason="GroupLog ignores requested_checkpoint_id")
 def test_loaded_state_selects_the_checkpoint_of_a_new_launch(create_job):
     job = create_job()
     job.join_group(workers := job.start_workers(1))
@@ -276,7 +275,6 @@ def test_survivors_cannot_undo_a_rollback_or_a_newer_launch(create_job, error_ty
         assert get_errors(job.start_joins(members)) == [error_type] * 2
 
 
-@pytest.mark.xfail(strict=True, reason="skips do not read the step log yet")
 def test_skipped_steps_are_not_delivered(create_job):
     job = create_job()
     job.join_group(job.start_workers(2))

@@ -88,11 +88,17 @@ def _sum_filtered_rows(item_numbers: IntArray, sources: IntArray, counts: IntArr
 
 
 def compute_item_checksums(
-    slots: IntArray, source_indices: IntArray, cursors: IntArray
+    slots: IntArray, source_indices: IntArray, cursors: IntArray, fragments: IntArray
 ) -> IntArray:
-    """Hash each item's slot, source and row of the cursor matrix, which identifies its rows."""
-    values = slots
-    for column in (source_indices, *cursors[:, :BAD_ROW_COUNT].T):
+    """Hash each item's slot, source, row of the cursor matrix and `ItemChanges.fragments`."""
+    checksums = _hash_columns(slots, source_indices, *cursors[:, :BAD_ROW_COUNT].T)
+    if len(fragments):
+        checksums += sum_groups(_hash_columns(*fragments.T[1:]), encode_runs(fragments[:, 0])[1])
+    return checksums
+
+
+def _hash_columns(values: IntArray, *columns: IntArray) -> IntArray:
+    for column in columns:
         values = values * _CHECKSUM_MULTIPLIER + column
     return derive_keys(0, values).view(np.int64)
 
@@ -130,14 +136,14 @@ class ItemRecorder:
             numbers = occupied_slots.searchsorted(slots) + self._assembled_item
         self._assembled_item += len(occupied_slots)
         self._item_numbers = np.concatenate([self._item_numbers, numbers])
-        checksums = compute_item_checksums(slots, sources, changes.values)
-        self._checksums = np.concatenate([self._checksums, checksums])
         part = _describe_items(numbers, changes, rounds.rows)._replace(
             filtered_counts=_sum_filtered_rows(
                 numbers[filtered_indices], sources[filtered_indices], np.ones_like(filtered_indices)
             ),
             bad_rows=[PassedRow(numbers.item(i), split_ids.item(i), row) for i, row in bad_rows],
         )
+        checksums = compute_item_checksums(slots, sources, changes.values, part.fragments)
+        self._checksums = np.concatenate([self._checksums, checksums])
         if any(map(len, part)):
             self._parts.append(part)
 

@@ -212,9 +212,7 @@ class StepLog:
             count = min(stop_item, following.item_number) - state.item_number
             if state.checksums is None or len(state.checksums) < count:
                 found = self.list_items(state.item_number, following.item_number)
-                state.checksums = np.concatenate(
-                    [compute_item_checksums(i.slots, i.source_indices, i.cursors) for _, i in found]
-                )
+                state.checksums = np.concatenate([self._hash_items(items) for _, items in found])
             parts.append(state.checksums[start_item - state.item_number : count])
             start_item = state.item_number + count
         return np.concatenate(parts)
@@ -257,6 +255,10 @@ class StepLog:
         """Return the first step that starts at this position, or else the one that contains it."""
         first_item, first_step = self._epoch_starts[self._find_epoch_start(item_number)]
         return self._skip_items(first_step, item_number - first_item, is_rounded_up=False)
+
+    def _hash_items(self, items: LoggedItems) -> IntArray:
+        fragments = self.get_changes(items.item_numbers.start, items.item_numbers.stop).fragments
+        return compute_item_checksums(items.slots, items.source_indices, items.cursors, fragments)
 
     def _count_items(self, start_step: int, stop_step: int) -> int:
         state = replace(self.base_state, step=start_step)
