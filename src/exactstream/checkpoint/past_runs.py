@@ -6,7 +6,13 @@ from dataclasses import dataclass, field
 
 from exactstream.checkpoint.encoding import read_object
 from exactstream.checkpoint.log import iterate_takeovers, read_record
-from exactstream.checkpoint.records import CheckpointEntry, LogRecord, RollbackRecord, StartRecord
+from exactstream.checkpoint.records import (
+    CheckpointEntry,
+    GroupOrigin,
+    LogRecord,
+    RollbackRecord,
+    StartRecord,
+)
 from exactstream.checkpoint.skips import SkipStore
 from exactstream.checkpoint.status import RunStatus, get_status_name
 from exactstream.errors import DamagedCheckpointError
@@ -21,6 +27,7 @@ class PastRun:
     resumed: CheckpointEntry  # For the run without a `parent`, the given checkpoint.
     parent: "PastRun | None" = field(repr=False)  # The run that saved `resumed`.
     saved_step: int  # That of its last checkpoint, or else of `resumed`.
+    next_join_step: int | None = None  # Where the next group of its elastic launch has joined.
 
     def list_lineage(self) -> list["PastRun"]:
         """Return the run's ancestors, oldest first, and then the run."""
@@ -49,10 +56,16 @@ def list_past_runs(store: Store, last: LogRecord, entry: CheckpointEntry) -> lis
         parent = runs_by_number[target.run_number]
         parent.saved_step = max(parent.saved_step, target.step)
         run = PastRun(record, target, parent, target.step)
+        if (group := _get_group(record)) and runs[-1].record.number >= group.launch_run_number:
+            runs[-1].next_join_step = group.step
         if isinstance(record, StartRecord | RollbackRecord):
             runs.append(run)
             runs_by_number[record.number] = run
     return runs
+
+
+def _get_group(record: LogRecord) -> GroupOrigin | None:
+    return record.group if isinstance(record, StartRecord) else None
 
 
 def list_recent_runs(past_runs: Iterable[PastRun], step: int) -> list[PastRun]:
@@ -106,6 +119,8 @@ def read_progress(skip_store: SkipStore, run: PastRun) -> RunProgress:
         return RunProgress(run.saved_step, run.saved_step)
     skips = run.record.latest.list_pending_skips() if run.record.latest else []
     consumed_step, stop_step = run.saved_step, None
+    if group := _get_group(run.record):  # Its settings also have the steps before its join.
+        consumed_step = max(consumed_step, group.step)
     if status := find_status(skip_store.store, run.record.number):
         consumed_step, stop_step = max(consumed_step, status.consumed_step or 0), status.stop_step
         if status.consumed_step is None:
@@ -115,6 +130,8 @@ def read_progress(skip_store: SkipStore, run: PastRun) -> RunProgress:
                 stop_step = status.max_step
     if consumed_step == run.resumed.step and not all(map(skip_store.find_resolution, skips)):
         stop_step = consumed_step  # Its replay, which precedes the first step, never finished.
+    if stop_step is None and run.next_join_step is not None:  # The model has kept no later step.
+        return RunProgress(consumed_step, max(consumed_step, run.next_join_step))
     if stop_step is None:
         return RunProgress(consumed_step)
     if stop_step > consumed_step:

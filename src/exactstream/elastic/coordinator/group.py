@@ -1,5 +1,6 @@
 """A started group: its members' plans, checkpoints, stop requests and departures."""
 
+import math
 import time
 from typing import Any
 
@@ -38,6 +39,7 @@ from exactstream.options import TimeoutOptions
 from exactstream.order.batch_sizes import apply_world_size
 
 UNKNOWN_ITEM = -1  # As a position's `item_number`, while the log has not reached its step.
+_FINAL_STATUS_SECONDS = 1.0  # How long the coordinator's closing host waits for the others.
 
 
 class Group:
@@ -46,6 +48,7 @@ class Group:
     Attributes:
         members: The workers that are still in the group.
         checkpoints: Set by the creator.
+        has_final_status: Whether the store has a status in which it `is_closed`.
     """
 
     checkpoints: GroupCheckpoints
@@ -97,7 +100,13 @@ class Group:
         self._farewell_steps: dict[int, int] = {}  # Until the `Dismissal`.
         self._receipt_steps = dict.fromkeys(members, join.step)
         self._requested_receipt_step = join.step
-        self._has_new_receipts = False
+        self._has_new_receipts = self.has_final_status = False
+        self._final_steps: dict[int, int] = {}  # Of the members that have closed; 0 after errors.
+        self._host_exit_time = math.inf
+
+    @property
+    def is_closed(self) -> bool:
+        return len(self._final_steps) == self.settings.worker_count
 
     def find_index(self, worker: Worker) -> int | None:
         index = self._indices.get(worker.worker_id)
@@ -158,7 +167,7 @@ class Group:
 
     def add_farewell(self, index: int, step: int) -> None:
         """Dismiss the member once the others no longer need it for the steps before `step`."""
-        self._farewell_steps[index] = step
+        self._farewell_steps[index] = self._final_steps[index] = step
         self._close_member(index)
         if step > self._requested_receipt_step:
             self._requested_receipt_step = step
@@ -176,8 +185,8 @@ class Group:
                 raise failure.error.to_error()
         return has_planned
 
-    def dismiss_members(self, coordinator_id: str) -> None:
-        """The host of the coordinator also waits for the checkpoints."""
+    def dismiss_members(self, coordinator_id: str, now: float) -> None:
+        """The host of the coordinator also waits for the checkpoints and the final status."""
         if not (self._farewell_steps and self._has_new_receipts):
             return
         received_step = min(
@@ -188,8 +197,10 @@ class Group:
         for index, step in list(self._farewell_steps.items()):
             hosted = self.members[index].hello.hosted
             if hosted and hosted.address.coordinator_id == coordinator_id:
-                self._has_new_receipts |= not self.checkpoints.is_idle
-                if not self.checkpoints.is_idle:
+                self._host_exit_time = min(self._host_exit_time, now + _FINAL_STATUS_SECONDS)
+                awaits_status = not self.has_final_status and now < self._host_exit_time
+                if awaits_status or not self.checkpoints.is_idle:
+                    self._has_new_receipts = True
                     continue
             if step <= received_step:
                 del self._farewell_steps[index]
@@ -215,7 +226,8 @@ class Group:
         )
 
     def create_status(self, now: float) -> RunStatus:
-        steps = self.stream.consumed_steps.values() or [self.first_position.step]
+        steps = [*self.stream.consumed_steps.values(), *filter(None, self._final_steps.values())]
+        steps = steps or [self.first_position.step]
         get_ranks = self.settings.get_ranks
         return RunStatus(
             run_number=self.run_number,
@@ -226,11 +238,12 @@ class Group:
             slowest_ranks=[],
             stalled_ranks=[],
             awaited_ranks=[],
-            disconnected_ranks=get_ranks(self._leave_times),
-            closed_ranks=get_ranks(i for i, worker in self.members.items() if worker.is_closing),
+            disconnected_ranks=get_ranks(self._leave_times.keys() - self._final_steps),
+            closed_ranks=get_ranks(self._final_steps),
             pending_checkpoints=self.checkpoints.list_pending(now),
             error=None,
             consumed_step=max(steps),
+            stop_step=max(steps) if self.is_closed and all(self._final_steps.values()) else None,
         )
 
     def describe_awaited(self) -> str:

@@ -8,6 +8,8 @@ from concurrent.futures import Future
 from functools import partial
 from typing import Any
 
+from msgspec.structs import replace
+
 from exactstream.checkpoint.resumption import ResumePoint
 from exactstream.checkpoint.status import STATUS_SECONDS, RunStatus, write_run_status
 from exactstream.coordination.log_writer import SubmitTask
@@ -38,6 +40,7 @@ from exactstream.errors import (
     RolledBackError,
     RunSupersededError,
     StorageError,
+    format_message,
 )
 from exactstream.options import TimeoutOptions
 from exactstream.order.events import Message
@@ -117,6 +120,8 @@ class Leadership:
                 worker.is_closing = True
                 if group and index is not None:
                     group.add_farewell(index, 0 if message.error else message.step)
+                    if group.is_closed:
+                        self._write_status(group, group.create_status(now), now)
                 else:
                     worker.link.send_message(Dismissal())
         except Exception as error:
@@ -170,7 +175,7 @@ class Leadership:
                 )
             has_work = bool(self.group and self.group.advance(now))
             if self.group:
-                self.group.dismiss_members(self._coordinator_id)
+                self.group.dismiss_members(self._coordinator_id, now)
             if now >= self._timer_time + _TIMER_SECONDS:
                 self._timer_time = now
                 self._check_timers(now)
@@ -186,9 +191,7 @@ class Leadership:
             self._standby_time = now + _FOLLOW_SECONDS
             self._standbys.update_hosts([w for _, w in sorted(self.group.members.items())], now)
         if self.group and now >= self._status_time:
-            self._status_time = math.inf
-            write = partial(write_run_status, self._group_log.store, self.group.create_status(now))
-            self._submit_task(write, partial(self._finish_status, now))
+            self._write_status(self.group, self.group.create_status(now), now)
         if self.error or self._starter or not self._launch:
             return
         replica = self._launch[1]
@@ -205,8 +208,15 @@ class Leadership:
         if not (self.production or replica.is_busy):
             replica.follow_chain(self._host_item or self._launch[0].item_number)
 
-    def _finish_status(self, start_time: float, _future: Future[None]) -> None:
-        self._status_time = start_time + STATUS_SECONDS
+    def _write_status(self, group: Group, status: RunStatus, now: float) -> None:
+        is_final = group.is_closed
+
+        def finish_write(_future: Future[None]) -> None:
+            self._status_time = now + STATUS_SECONDS
+            group.has_final_status |= is_final
+
+        self._status_time = math.inf
+        self._submit_task(partial(write_run_status, self._group_log.store, status), finish_write)
 
     def _finish_check(self, checked_group: Group | None, future: Future[Any]) -> None:
         self._is_checking_log = False
@@ -238,6 +248,9 @@ class Leadership:
         if not self.error:
             logger.debug("The launch has ended", exc_info=error)
             self.error, self.production = error, None
+            if (group := self.group) and not isinstance(error, _FINAL_ERRORS):
+                status = group.create_status(self._timer_time)
+                self._write_status(group, replace(status, error=format_message(error)), math.inf)
             broadcast_message(
                 self._workers.values(), GroupEnd(0, ErrorDescription.from_error(error))
             )
