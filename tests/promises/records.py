@@ -83,6 +83,7 @@ class SavedCheckpoint(Struct):
     world_size: int
     global_batch_size: int
     bad_row_count: int
+    commit_time: float
 
 
 class ListedBadRow(Struct):

@@ -23,6 +23,18 @@ from tests.promises.resizing import records
 
 FINAL_ERROR_TYPES = ("RolledBackError", "RunSupersededError")
 SAVE_ERROR_TYPES = ("CheckpointError", "CheckpointOutcomeUnknownError", "RunSupersededError")
+CALL_ERROR_TYPES = {
+    "open": (),
+    "join": ("GroupError", "Interruption"),
+    "next": ("GroupError", "Interruption"),
+    "save": SAVE_ERROR_TYPES,
+    "close": SAVE_ERROR_TYPES,
+}
+FAULT_ERROR_TYPES = {  # For the workers that the fault names.
+    "roll_back_job": FINAL_ERROR_TYPES,
+    "start_newer_launch": ("RunSupersededError",),
+    "kill_child_process": ("TransformError",),
+}
 
 
 class Cut(NamedTuple):
@@ -291,35 +303,37 @@ def check_joins(history, oracle):
             yield "forgotten_checkpoint", f"{group} started without a survivor"
 
 
+def list_allowed_errors(history, call, reply):
+    """Return the error types with which the manual lets `call` end."""
+    allowed, group = list(CALL_ERROR_TYPES[call.name]), history.groups.get(call.group_id)
+    for fault in history.select(records.FaultInjected):
+        if call.worker in fault.workers and fault.time < reply.time:
+            allowed += FAULT_ERROR_TYPES.get(fault.name, ())
+    if call.name == "join":
+        steps = [c.step for c in list_checkpoints(history).values() if c.commit_time < reply.time]
+        joins = (c for c, r in history.list_calls("join") if not r.error_type)
+        has_survivor = any(c.worker in group.workers and c.time < group.time for c in joins)
+        if not has_survivor and group.step < max(steps, default=0):
+            allowed.append("ConfigurationError")
+        if (count := history.job.retained_checkpoint_count) and len(steps) > count:
+            allowed += ["CheckpointError"] * (
+                group.step < max(steps) and "step log" in reply.message
+            )
+    return allowed
+
+
 def check_errors(history, oracle):
     """No survivor exits, and a `GroupError` is the only error from which it must recover."""
-    faults = history.select(records.FaultInjected)
-    victims = {worker for fault in faults for worker in fault.workers}
-    closed = {call.worker for call in history.select(records.Call) if call.name == "close"}
-    saved_steps = [(c.commit_time, c.step) for c in list_checkpoints(history).values()]
-    for name in ("open", "join", "next", "save", "close"):
+    for name in CALL_ERROR_TYPES:
         for call, reply in history.list_calls(name):
-            allowed = {
-                None,
-                *{
-                    "join": ["GroupError"],
-                    "next": ["GroupError"],
-                    "save": SAVE_ERROR_TYPES,
-                    "close": SAVE_ERROR_TYPES,
-                }.get(name, ()),
-            }
-            allowed |= {"Interruption"}
-            group = history.groups.get(call.group_id)
-            if name == "join" and any(
-                t < reply.time and step > group.step for t, step in saved_steps
+            if reply.error_type and reply.error_type not in list_allowed_errors(
+                history, call, reply
             ):
-                has_survivor = any(
-                    c.worker in group.workers and c.time < group.time and not r.error_type
-                    for c, r in history.list_calls("join")
-                )
-                allowed |= set() if has_survivor else {"ConfigurationError"}
-            if reply.error_type not in allowed and call.worker not in victims:
                 yield "unexpected_error", f"{call}: {reply.error_type}: {reply.message}"
+    victims = {
+        worker for fault in history.select(records.FaultInjected) for worker in fault.workers
+    }
+    closed = {call.worker for call in history.select(records.Call) if call.name == "close"}
     for record in history.select(records.WorkerExited):
         if record.worker not in victims and (record.exit_code or record.worker not in closed):
             yield "survivor_exit", str(record)

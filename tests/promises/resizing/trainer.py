@@ -178,7 +178,12 @@ class Trainer:
 
     def train_job(self):
         """Form groups until one has finished the job."""
+        step_count, step_time = 0, time.monotonic()
         while not self.is_finished:
+            if step_count < self.step_count:
+                step_count, step_time = self.step_count, time.monotonic()
+            if time.monotonic() > step_time + HANG_SECONDS:
+                raise HangError(f"{self.directory}: no group took a step for {HANG_SECONDS} s")
             if not self.select_members(self.list_workers()):
                 self.add_workers(2)
             self.wait_until(lambda: self._list_candidates() or not self.list_workers(), "a worker")
@@ -251,7 +256,7 @@ class Trainer:
                 "timeout_seconds": timeout_seconds,
             }
             if not is_valid and worker is members[-1]:
-                keywords[deviation] += 1
+                keywords["world_size" if has_position else deviation] += 1
             calls.append(worker.start_call("join", group_id, **keywords))
         return self._collect_replies(members, calls)
 

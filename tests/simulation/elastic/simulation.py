@@ -21,7 +21,8 @@ from tests.simulation.simulation import Simulation
 from tests.simulation.workload import Workload
 
 _MAX_FAULTY_LAUNCH_COUNT, _MAX_LAUNCH_COUNT = 3, 8
-_HANG_SECONDS = 150  # After the end of the last fault.
+_HANG_SECONDS = 40  # After the last step, and the end of the last fault.
+_MAX_SECONDS = 800
 _SETTLING_SECONDS = 0.25  # A dead process's requests still arrive.
 # Small values make a short job release, reload and rebalance as a long one does.
 _CONSTANTS = {
@@ -56,7 +57,7 @@ class ElasticSimulation(Simulation):
         self.workload = Workload(generator, self.order_versions)
         self.monitor = Monitor(self)
         self.faults = ElasticFaultInjector(self)
-        self.store_blocked_until, self.disturbed_until = 0.0, -1.0
+        self.store_blocked_until, self.disturbed_until, self.step_time = 0.0, -1.0, 0.0
         self.has_direct_links = generator.random() < 0.9
         self.balance = None
         self._max_latency_seconds = generator.choice([0.002, 0.02, 0.06])
@@ -128,9 +129,8 @@ class ElasticSimulation(Simulation):
         scheduler, start_time = self.scheduler, self.scheduler.time
 
         def is_over():
-            if scheduler.time > max(start_time, self.disturbed_until) + _HANG_SECONDS:
-                return True
-            return scheduler.time > start_time + 4 * _HANG_SECONDS
+            idle_seconds = scheduler.time - max(start_time, self.disturbed_until, self.step_time)
+            return idle_seconds > _HANG_SECONDS or scheduler.time > start_time + _MAX_SECONDS
 
         scheduler.run_until(is_over)
         names = [process.name for process in scheduler.processes]

@@ -118,6 +118,7 @@ class Member:
             return
         index = self.finished_count
         self.worker.model = self.group.models[index]
+        self._simulation.step_time = self._simulation.scheduler.time
         self._simulation.statistics["steps kept by a worker"] += 1
         if index % self._launch.checkpoint_interval == 0:
             self._save_checkpoint(index)
