@@ -14,7 +14,7 @@ from exactstream.checkpoint.manifest import read_manifest, read_settings_changes
 from exactstream.checkpoint.run_samples import read_run_samples
 from exactstream.coordination.messages import DependencyResult
 from exactstream.elastic.messages import NextBlocks
-from exactstream.errors import StorageError
+from exactstream.errors import CheckpointError, StorageError
 from exactstream.order.batch_sizes import apply_world_size
 from exactstream.order.events import ListedErrorType, ProbeReport, TransformNotice
 from exactstream.order.state import RowOutcome
@@ -169,3 +169,16 @@ def test_random_groups_rewinds_and_failed_commits(store, tmp_path, monkeypatch, 
                 check_latest(store, whole_log, entry, job, sizes)
     fork_checkpoint(store.location, entry.checkpoint_id, tmp_path / "fork")
     assert list(iterate_bad_rows(tmp_path / "fork")) == list(iterate_bad_rows(store.location))
+
+
+@pytest.mark.parametrize("job", [JOB, ELASTIC_JOB], ids=["fixed", "elastic"])
+@pytest.mark.parametrize("saved_step", [98, 102])
+def test_rewind_needs_the_step_log_only_from_its_own_position(store, job, saved_step):
+    run_number = (leader := LoggedCoordinator(store, job=job, retained_count=1)).start_group(0)
+    for step in (2, 100):
+        leader.save_checkpoint(step)
+    with pytest.raises(CheckpointError, match="has expired"):
+        leader.start_group(3, run_number, item_number=24 if job.is_elastic else None)
+    leader.group_log.check_fence()
+    leader.start_group(97, run_number, item_number=8 * 97 if job.is_elastic else None)
+    check_latest(store, leader.log, leader.save_checkpoint(saved_step).entry, job, [8] * saved_step)

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from exactstream.checkpoint.bad_row_check import check_segment_names
-from exactstream.checkpoint.bad_rows import BadRowChunk, encode_bad_rows
+from exactstream.checkpoint.bad_rows import BadRowChunk, encode_bad_rows, iterate_segments
 from exactstream.checkpoint.checkpoint_writer import CheckpointWriter
 from exactstream.checkpoint.history import read_parent
 from exactstream.checkpoint.lineage_store import LineageStore
@@ -138,6 +138,7 @@ class GroupLog(LogUser):
 
         Raises:
             GroupError: The launch has another lineage now. Call `read_launch` again.
+            CheckpointError: The step log no longer reaches back to the position.
             ConfigurationError: The group has no survivor, and `step` precedes the checkpoint.
         """
         if self._writer:
@@ -150,6 +151,7 @@ class GroupLog(LogUser):
             self._check_request(step, has_survivor)
             self._refresh_point()
             self._check_join(step, has_survivor, last_run_number)
+            self._check_rewind(step, item_number)
             record = self._create_group_record(world_size, step, item_number)
             if self._append_group_record(record):
                 break
@@ -179,7 +181,7 @@ class GroupLog(LogUser):
             parent = writer.records.last.latest
             if not (parent and parent.run_number == run_number):
                 parent = self._prepare_first_commit(writer)
-            writer.uncommitted_chunks = self._list_chunks(parent, checkpoint)
+            writer.uncommitted_chunks = self._list_chunks(writer, parent, checkpoint)
             self._listed_error_types.update(state.listed_error_types or ())
             state = replace(
                 state,
@@ -281,6 +283,14 @@ class GroupLog(LogUser):
                 f"the job was rolled back to {name}, and step={step} would undo that. Load the "
                 f"model checkpoint that was saved at loader step {latest.step}"
             )
+
+    def _check_rewind(self, step: int, item_number: int | None) -> None:
+        """A group whose position has expired must not fence a healthy one."""
+        if self._find_ancestor(latest := self._get_latest(), step, item_number) != latest:
+            if item_number is None:
+                self._lineage.read_log(step=step)
+            else:
+                self._lineage.check_item(item_number)
 
     def _create_group_record(
         self, world_size: int, step: int, item_number: int | None
@@ -400,9 +410,23 @@ class GroupLog(LogUser):
         return parent
 
     def _list_chunks(
-        self, parent: CheckpointEntry | None, checkpoint: LoggedCheckpoint
+        self, writer: CheckpointWriter, parent: CheckpointEntry | None, checkpoint: LoggedCheckpoint
     ) -> list[BadRowChunk]:
         """Add the bad rows between `parent` and `chunk_start_item`, which never precedes it."""
         start_item, stop_item = self._get_item(parent), checkpoint.chunk_start_item
-        rows = self._lineage.read_bad_rows(start_item, stop_item) if start_item < stop_item else []
+        if start_item == stop_item:
+            return checkpoint.chunks
+        child, entry = None, writer.records.last.latest
+        while entry and entry.checkpoint_id != (parent and parent.checkpoint_id):
+            child, entry = entry, read_parent(self.store, writer.records.last, entry)
+        if child is None:
+            rows = self._lineage.read_bad_rows(start_item, stop_item)
+        else:  # After a rewind, the step log may no longer reach back to `parent`.
+            rows = list(iterate_segments(self.store, [child]))
+            other_rows = self._lineage.read_bad_rows(*sorted((child.item_number, stop_item)))
+            if stop_item >= child.item_number:
+                rows += other_rows
+            else:
+                later_keys = {(row.source, row.epoch, row.row_id) for row in other_rows}
+                rows = [r for r in rows if (r.source, r.epoch, r.row_id) not in later_keys]
         return encode_bad_rows(rows) + checkpoint.chunks
