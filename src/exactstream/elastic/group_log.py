@@ -1,7 +1,7 @@
 """An elastic coordinator's use of the commit log. Each group is a run. See journal/group-log.md."""
 
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
@@ -131,10 +131,12 @@ class GroupLog(LogUser):
         has_survivor: bool,
         last_run_number: int,
         item_number: int | None = None,
+        is_abandoned: Callable[[], bool] = lambda: False,
     ) -> GroupRecord:
         """Append a start record, which fences all earlier groups and runs.
 
         `last_run_number` is the highest of the members. `item_number` is their position, if known.
+        A group that `is_abandoned` by a member does not fence one that has started meanwhile.
 
         Raises:
             GroupError: The launch has another lineage now. Call `read_launch` again.
@@ -155,6 +157,9 @@ class GroupLog(LogUser):
             record = self._create_group_record(world_size, step, item_number)
             if self._append_group_record(record):
                 break
+            if is_abandoned():
+                self._find_log_end()
+                raise GroupError("a member has left before the group could start")
             if has_conflicted:  # A group can commit faster than this one prepares its record.
                 self._advance_to_record(self._fence_run(read_record(self.store, record.number)))
             else:

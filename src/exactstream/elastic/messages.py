@@ -123,6 +123,12 @@ class Farewell(Message, frozen=True):
     error: ErrorDescription | None = None
 
 
+class LaunchFailure(Message, frozen=True):
+    """The worker has found an error that no other group would avoid."""
+
+    error: ErrorDescription
+
+
 class PlanReceipt(Message, frozen=True):
     """The answer to a `ReceiptRequest`."""
 
@@ -337,6 +343,7 @@ WorkerMessage = (
     | JoinCancel
     | Ping
     | Farewell
+    | LaunchFailure
     | GroupRequest
     | OwnerReport
     | RelayedRequest

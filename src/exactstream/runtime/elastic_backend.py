@@ -146,17 +146,20 @@ class ElasticBackend(LoaderBackend):
             entry = group.wait_for_step()
         finally:
             counters.end_wait()
+        request, start = group.membership.request, group.start
+        assert start
+        if start.state and request.rank == request.replica_index == 0:  # As a launch begins.
+            run.check_originals(start.state, has_ended=entry is None)
         if entry is None:
             self.is_exhausted = True
             raise StopIteration
-        step, boundary, start = entry.step, entry.step.boundary, group.start
-        assert start
+        step, boundary = entry.step, entry.step.boundary
         position = Position(start.position.lineage_id, boundary.step, boundary.slot)
         arguments = (self.resources.batch_format, self.batch_owner, start)
         batch = Batch(step, entry.collated, *arguments, lambda _: msgspec.structs.asdict(position))
         run.call_with_time(group.membership.record_consumption, position)
         counters.count_consumed_step(step)
-        counters.count_delivered_step(step, group.membership.request.world_size)
+        counters.count_delivered_step(step, request.world_size)
         self.last_batch_boundary = group.boundary = boundary
         group.taken_count += 1
         return batch

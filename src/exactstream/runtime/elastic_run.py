@@ -13,16 +13,18 @@ from exactstream.coordination.messages import ErrorDescription, RunSettings
 from exactstream.elastic.group_log import GroupLog
 from exactstream.elastic.member import MemberSession
 from exactstream.elastic.member_group import JoinRequest
-from exactstream.elastic.messages import Hello, MemberPlan
+from exactstream.elastic.messages import Hello, LaunchFailure, MemberPlan
 from exactstream.elastic.transport.network import ElasticNetwork
 from exactstream.errors import CoordinationError, GroupError
 from exactstream.exchange.fetcher import ItemFetcher
 from exactstream.exchange.items import ReceivedItems
 from exactstream.exchange.messages import PeerAddress
+from exactstream.order.state import JobState
 from exactstream.runtime.base_run import BaseRun
 from exactstream.runtime.group_delivery import GroupContext, GroupDelivery
 from exactstream.runtime.launch import create_run_log_settings
 from exactstream.runtime.lifecycle import RunState
+from exactstream.runtime.original_check import OriginalCheck
 from exactstream.runtime.owners import OwnerRuntime
 from exactstream.runtime.resources import LoaderResources
 from exactstream.runtime.shared_roots import open_shared_launch
@@ -49,6 +51,7 @@ class ElasticRun(BaseRun):
         self.group: GroupDelivery | None = None
         self.requested_checkpoint_id: str | None = None
         self._is_stop_requested = False
+        self._original_check: OriginalCheck | None = None
         self._resources, self._store = resources, store
         self._settings = settings = RunSettings(
             resources.pipeline.job,
@@ -124,6 +127,16 @@ class ElasticRun(BaseRun):
             raise
         return group
 
+    def check_originals(self, state: JobState, *, has_ended: bool) -> None:
+        """Start the check after a step of `state`, and wait for it at the end of the data."""
+        if not self._original_check:
+            indexes, job = self.owners.wait_for_indexes(), self._resources.pipeline.job
+            self._original_check = OriginalCheck(job, indexes, state, self._fail_launch)
+        self._original_check.start_once()
+        if has_ended:
+            self._original_check.wait_for_result()
+            self.lifecycle.check_running()
+
     def announce_departure(self) -> None:
         if self.lifecycle.is_in_own_process:
             self._network.call_soon(self._session.announce_departure)
@@ -158,7 +171,8 @@ class ElasticRun(BaseRun):
         return self._is_stop_requested or bool(group and group.stop_participant.is_stopping)
 
     def _announce_closing(self, active_error: BaseException | None) -> None:
-        """The coordinator learns of it from the `Farewell`."""
+        if self._original_check:
+            self._original_check.is_cancelled = True
 
     def _stop_threads(self, error: BaseException | None, release_seconds: float | None) -> None:
         dismissed, closed = threading.Event(), threading.Event()
@@ -185,6 +199,12 @@ class ElasticRun(BaseRun):
         while True:
             await asyncio.sleep(_MONITOR_SECONDS)
             self.owners.check_timers(self._network.get_time())
+
+    def _fail_launch(self, error: Exception) -> None:
+        failure = LaunchFailure(ErrorDescription.from_error(error))
+        self._network.call_soon(self._session.send_to_leader, failure)
+        self._fail_soon(error)
+        self.lifecycle.fail_run(error)
 
     def _fail_soon(self, error: BaseException) -> None:
         self._network.call_soon(self._fail, error)

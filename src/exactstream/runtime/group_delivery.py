@@ -1,5 +1,6 @@
 """Passes one group's steps from the network thread to the consumer."""
 
+import logging
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -25,8 +26,11 @@ from exactstream.runtime.saver import CheckpointSaver
 from exactstream.threads import WAIT_SLICE_SECONDS, DaemonThreadPool
 
 T = TypeVar("T")
+_WARNING_SECONDS = 30.0
 # The coordinator takes a checkpoint's cursors from the step log.
 _NO_CURSORS = CursorSnapshot((0, 0), np.zeros(0, np.int64), np.zeros((0, 4), np.int64))
+
+logger = logging.getLogger(__name__)
 
 
 class GroupContext(NamedTuple):
@@ -79,6 +83,11 @@ class GroupDelivery:
         self._wakeups: SimpleQueue[None] = SimpleQueue()
         self._collating_count = -1  # The `taken_count` of the last `collate` call inside `next()`.
 
+    def check_usable(self) -> None:
+        self._context.lifecycle.check_running()
+        if self.error:
+            raise self.error.with_traceback(None)
+
     def wait_for_start(self) -> GroupStart:
         return self._wait_for(lambda: self.start, "join_group", float("inf"))
 
@@ -86,11 +95,12 @@ class GroupDelivery:
         """Return the next step, collated, or None after the last."""
         index, context = self.taken_count, self._context
         self.entries.pop(index - 1, None)
-        entry = self._wait_for(
-            lambda: self.entries.get(index) or (self._end if index >= self._added_count else None),
-            "the next step",
-            context.peer_seconds,
-        )
+
+        def find_entry() -> GroupStep | Position | Exception | None:
+            end = self._end  # Once it is set, `_added_count` is final.
+            return self.entries.get(index) if index < self._added_count else end
+
+        entry = self._wait_for(find_entry, "next()", context.peer_seconds)
         if isinstance(entry, Exception):
             raise entry
         if isinstance(entry, Position):
@@ -110,18 +120,19 @@ class GroupDelivery:
         return entry
 
     def _wait_for(self, find_result: Callable[[], T | None], name: str, max_seconds: float) -> T:
-        seconds = 0.0
+        seconds, warning_seconds = 0.0, _WARNING_SECONDS
         while True:
-            self._context.lifecycle.check_running()
-            if self.error:
-                raise self.error.with_traceback(None)
+            self.check_usable()
             if (result := find_result()) is not None:
                 return result
-            if seconds > max_seconds:
-                awaited = self._context.session.awaited or "its items"
-                raise GroupError(
-                    f"{name} waited longer than peer_seconds={max_seconds:g} for {awaited}"
-                )
+            if seconds > min(max_seconds, warning_seconds):
+                awaited = self._context.session.awaited or "other workers"
+                if seconds > max_seconds:
+                    raise GroupError(
+                        f"{name} waited longer than peer_seconds={max_seconds:g} for {awaited}"
+                    )
+                logger.warning("%s has waited %.0f s for %s", name, seconds, awaited)
+                warning_seconds *= 4
             start_time = time.monotonic()
             with suppress(Empty):
                 self._wakeups.get(timeout=WAIT_SLICE_SECONDS)

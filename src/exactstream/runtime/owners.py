@@ -83,9 +83,14 @@ class OwnerRuntime(OwnerSet):
     def call_group(self, method_name: str, *arguments: object) -> None:
         self._submit_order(self._group.call_group, method_name, *arguments)
 
+    def wait_for_indexes(self) -> dict[str, Index]:
+        """Return the builds of the job's sources, with its exclusions."""
+        self._order_thread.submit_task(lambda: None).result()  # It may be selecting them.
+        return self._indexes
+
     def transform_rows(self, source_index: int, epoch: int, row_ids: list[int]) -> list[Any]:
         """See `StepQueue.transform_rows`."""
-        self._order_thread.submit_task(lambda: None).result()  # It may be selecting the sources.
+        self.wait_for_indexes()
         return self._group.transform_rows(source_index, epoch, row_ids)
 
     def check_timers(self, now: float) -> None:

@@ -73,7 +73,12 @@ class GroupStarter:
         """This blocks on the store."""
         join, last_run_number = self.group.first_join, self._last_run_number
         return group_log.start_group(
-            join.world_size, join.step, last_run_number > 0, last_run_number, self._item_number
+            join.world_size,
+            join.step,
+            last_run_number > 0,
+            last_run_number,
+            self._item_number,
+            lambda: len(self.group.list_waiting_workers()) < self.group.member_count,
         )
 
     def set_record(self, record: Future[GroupRecord]) -> None:

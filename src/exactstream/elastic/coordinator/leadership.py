@@ -30,6 +30,7 @@ from exactstream.elastic.messages import (
     GroupEvent,
     GroupRequest,
     GroupStart,
+    LaunchFailure,
     OwnerReport,
     Position,
 )
@@ -116,6 +117,8 @@ class Leadership:
                 elif isinstance(message.message, CursorReport):
                     refusal = create_refusal(message.message.key, END_REASON)
                     worker.link.send_message(GroupEvent(message.run_number, refusal))
+            elif isinstance(message, LaunchFailure) and self.production:
+                raise message.error.to_error()
             elif isinstance(message, Farewell):
                 worker.is_closing = True
                 if group and index is not None:

@@ -1,0 +1,143 @@
+"""Faults of an elastic worker's connections and stores, and the ways in which it closes."""
+
+import json
+import socket
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from exactstream import BalanceOptions, list_checkpoints
+from exactstream.elastic.transport.network import ElasticNetwork
+from exactstream.errors import DataError, GroupError
+from exactstream.exchange import peers
+from tests.index.test_originals import create_index
+from tests.support.balanced_jobs import get_row_length
+from tests.support.loader_jobs import wait_until
+
+
+def replace_exchange_port(monkeypatch, address):
+    open_socket = ElasticNetwork.open_exchange_socket
+    monkeypatch.setattr(
+        ElasticNetwork, "open_exchange_socket", lambda network: (open_socket(network)[0], address)
+    )
+
+
+def test_items_pass_through_the_coordinator_without_a_direct_connection(create_job, monkeypatch):
+    with socket.socket() as closed_port:
+        closed_port.bind(("127.0.0.1", 0))
+        replace_exchange_port(monkeypatch, closed_port.getsockname())
+        job = create_job(split_count=1)
+        job.join_group(workers := job.start_workers(2))
+        job.train(10)
+        job.join_group(workers[::-1])
+        job.train()
+    assert sum(worker.loader.get_metrics().relayed_byte_count for worker in workers) > 0
+
+
+def test_join_cancels_the_fetches_from_a_silent_owner(create_job, monkeypatch):
+    monkeypatch.setattr(peers, "MAX_ACTIVE_COUNT", 1)
+    monkeypatch.setattr(peers, "SILENCE_SECONDS", 3600)
+    job = create_job(balance=BalanceOptions(row_cost=get_row_length, unit="row"))
+    workers = job.start_workers(2)
+    with socket.create_server(("127.0.0.1", 0)) as silent_port, monkeypatch.context() as patch:
+        replace_exchange_port(patch, silent_port.getsockname())
+        job.join_group([*workers, *job.start_workers(1)], 1)
+        with silent_port.accept()[0]:  # It has the only connection slot of a worker.
+            job.join_group(workers)
+            job.train()
+
+
+@pytest.mark.parametrize("rank", [0, 1])
+def test_group_continues_after_a_cut_connection(create_job, rank):
+    job = create_job(epoch_count=3)
+    job.join_group(workers := job.start_workers(2))
+    run = workers[rank].loader._run
+    coordinators = run._session._coordinators
+
+    def cut_connection():
+        if entry := coordinators.links.get(coordinators.leader_id):
+            entry.link.close()
+            run._session.remove_link(entry.link, "cut", run._network.get_time())
+
+    for _ in range(4):
+        job.train(15)
+        run._network.call_soon(cut_connection)
+    job.train()
+    wait_until(lambda: not run.group.membership.is_interrupted)
+    assert job.call_members("save")[0].step == job.step
+
+
+def test_group_forms_and_saves_after_a_store_outage(create_job, bucket, fault_proxy):
+    job = create_job()
+    job.arguments["checkpoint_location"] = f"{bucket.url}/checkpoints"
+    job.join_group(workers := job.start_workers(2))
+    job.train(5)
+    fault_proxy.set_faults(failure="unavailable")
+    futures = job.start_joins(workers[::-1], timeout_seconds=1)
+    assert all(isinstance(future.exception(), GroupError) for future in futures)
+    fault_proxy.set_faults()
+    job.join_group(workers[1:])
+    job.train()
+    assert job.call_members("save")[0].step == job.step
+
+
+def test_missing_original_ends_the_launch(create_job, tmp_path):
+    job = create_job(index_location=create_index(tmp_path), epoch_count=None)
+    (tmp_path / "data" / "1.jsonl.gz").unlink()
+    job.join_group(workers := job.start_workers(2))
+    next(workers[0].loader)
+    for worker in workers[::-1]:
+        with pytest.raises(DataError, match=r"1\.jsonl\.gz does not exist"):
+            list(worker.loader)
+
+
+@pytest.mark.parametrize("stop_step", [10, None])
+@pytest.mark.parametrize("first_rank", [0, 1])
+def test_worker_that_finishes_first_serves_the_others(create_job, first_rank, stop_step):
+    def finish_loop(loader):
+        with loader:
+            for count, batch in enumerate(loader, 1):  # noqa: B007
+                if count == stop_step:
+                    break
+            future = loader.save_checkpoint(after_batch=batch)
+            has_finished.append(count)
+        return future.result().step
+
+    job, has_finished = create_job(split_count=3), []
+    job.join_group(workers := job.start_workers(2))
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(finish_loop, workers[first_rank].loader)
+        wait_until(lambda: has_finished or future.done())
+        assert finish_loop(workers[1 - first_rank].loader) == future.result() == (stop_step or 37)
+
+
+def test_signal_handlers_forks_and_an_exit_without_close(index_location, tmp_path):
+    program = """if True:
+        import json, os, signal, sys
+        from exactstream import Loader
+        from exactstream.errors import ConfigurationError
+        loader = Loader(**json.loads(sys.argv[1]), global_batch_size=16, elastic=True)
+        def handle_signal(*_):
+            loader.announce_departure()
+            loader.request_stop()
+        signal.signal(signal.SIGTERM, handle_signal)
+        loader.join_group(group_id=0, rank=0, world_size=1, step=0)
+        if not os.fork():
+            try:
+                next(loader)
+            except ConfigurationError:
+                sys.exit()
+            os._exit(1)
+        assert os.wait()[1] == 0
+        for batch in loader:
+            if batch.step == 20:
+                signal.raise_signal(signal.SIGTERM)
+            if loader.should_stop(batch):
+                break
+        loader.save_checkpoint(after_batch=batch)
+    """
+    arguments = {"index_location": str(index_location), "checkpoint_location": str(tmp_path)}
+    subprocess.run([sys.executable, "-c", program, json.dumps(arguments)], check=True)
+    assert [checkpoint.step for checkpoint in list_checkpoints(tmp_path)] == [21]
