@@ -292,6 +292,23 @@ def test_skipped_steps_are_not_delivered(create_job):
     job.train()
 
 
+def test_position_after_skipped_steps_that_end_an_epoch_is_accepted(create_job):
+    job = create_job(global_batch_size=100, epoch_count=2)
+    job.join_group(job.start_workers(1))
+    job.train(2)
+    (checkpoint,) = job.call_members("save")
+    job.train(6)
+    job.close()
+    location = job.arguments["checkpoint_location"]
+    roll_back_to_checkpoint(location, checkpoint.checkpoint_id, skip_steps=range(4, 6))
+    job.join_group(workers := job.start_workers(2), 2)
+    assert [job.take_step()[0]["step"] for _ in range(2)] == [2, 3]
+    assert (job.step, job.position["step"]) == (4, 6)
+    job.join_group(workers[::-1])
+    job.step = 6
+    job.train()
+
+
 def test_stop_request_outlasts_a_change(create_job):
     job = create_job()
     job.join_group(workers := job.start_workers(3))

@@ -11,6 +11,7 @@ import msgspec
 
 from exactstream.batch import Batch, find_boundary
 from exactstream.checkpoint.log import read_last_record
+from exactstream.checkpoint.past_runs import find_unskipped_step
 from exactstream.checkpoint.records import Checkpoint, encode_metadata
 from exactstream.checkpoint.run_log import NO_CHECKPOINT
 from exactstream.elastic.member_group import JoinRequest
@@ -45,7 +46,7 @@ def _convert_group_id(group_id: object) -> str:
     )
 
 
-def _convert_position(position: object, step: int) -> Position | None:
+def _convert_position(position: object) -> Position | None:
     try:
         result: Position | None = msgspec.convert(position, Position | None)
     except msgspec.ValidationError as error:
@@ -54,8 +55,6 @@ def _convert_position(position: object, step: int) -> Position | None:
         ) from error
     if result:
         check_integer("the item_number of position", result.item_number, 0, _MAX_STEP)
-        if result.step != step:
-            raise ConfigurationError(f"step mismatch: position has {result.step}, step is {step}")
     return result
 
 
@@ -88,13 +87,21 @@ class ElasticBackend(LoaderBackend):
         """Return the checked arguments."""
         world_size = check_integer("world_size", world_size, 1, configuration.MAX_WORLD_SIZE)
         step = check_integer("step", step, 0, _MAX_STEP)
+        if (start := _convert_position(position)) and start.step != step:
+            checkpoint = self.find_resumed_checkpoint()  # A position can follow skipped steps.
+            ranges = [(r.start, r.stop) for r in checkpoint.skipped_steps] if checkpoint else []
+            if not step < start.step <= find_unskipped_step(ranges, step):
+                raise ConfigurationError(
+                    f"step mismatch: position has {start.step}, step is {step}"
+                )
+            step = start.step
         request = JoinRequest(
             _convert_group_id(group_id),
             check_rank(rank, world_size),
             world_size,
             self._replica_index,
             step,
-            _convert_position(position, step),
+            start,
             check_number("timeout_seconds", timeout_seconds, 0.001, 1e9),
         )
         job = configuration.choose_batch_sizes(self.resources.pipeline.job, world_size)
