@@ -10,16 +10,20 @@ from exactstream.errors import ConfigurationError, describe_error
 
 
 def import_transform(name: str) -> Callable[..., Any]:
+    return import_callable(name, "transform")
+
+
+def import_callable(name: str, label: str) -> Callable[..., Any]:
     """Import `module:function`. The working directory is searched after `sys.path`."""
     try:
-        transform = _resolve_name(name)
+        function = _resolve_name(name)
     except Exception as error:  # The module's own code can raise anything.
         raise ConfigurationError(
-            f"cannot import transform {name!r} (expected module:function): {describe_error(error)}"
+            f"cannot import {label} {name!r} (expected module:function): {describe_error(error)}"
         ) from error
-    if not callable(transform):
-        raise ConfigurationError(f"transform {name!r} is not callable (expected module:function)")
-    return cast(Callable[..., Any], transform)
+    if not callable(function):
+        raise ConfigurationError(f"{label} {name!r} is not callable (expected module:function)")
+    return cast(Callable[..., Any], function)
 
 
 def import_error_types(names: Iterable[str]) -> list[Any]:

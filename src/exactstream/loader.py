@@ -315,10 +315,29 @@ class Loader:
         vars(self).update(rank=request.rank, world_size=request.world_size)
         self._pass_tracker.reset()
 
+    def serve_splits(self, *, weight: float | None = None) -> None:
+        """Read and transform rows for the job's groups without joining one, and then close.
+
+        It returns at the end of the job's data, or once `announce_departure` has moved its splits.
+
+        Args:
+            weight: Its share of the splits, where a member has 1. The default is the size of its
+                transform pool.
+
+        Raises:
+            ConfigurationError: The loader is not elastic, has joined a group, or has other
+                arguments than the job.
+            CoordinationError: It has found no group for `join_seconds`.
+        """
+        backend = self._get_elastic_backend("serve_splits")
+        weight = backend.check_server_weight(weight)
+        with self:
+            backend.run.serve_splits(weight)
+
     def announce_departure(self) -> None:
         """Have this worker's splits and coordinator move to others, because it will soon leave.
 
-        It remains a member. Any thread or signal handler may call this, and it never blocks.
+        A member remains one. Any thread or signal handler may call this, and it never blocks.
 
         Raises:
             ConfigurationError: The loader is not elastic.

@@ -26,6 +26,7 @@ COMMAND_SUMMARIES = {
     "run": "start several `consume` workers on this machine",
     "consume": "run one worker that logs what it receives",
     "verify": "check the logs of `consume` against the data files",
+    "serve": "lend this machine's CPUs to a running elastic job",
     "status": "show where a job is and which ranks delay it",
     "checkpoints": "list the saved checkpoints",
     "rollback": "make an older checkpoint the latest",

@@ -16,6 +16,7 @@ from exactstream.elastic.member_links import (
     CoordinatorLinks,
 )
 from exactstream.elastic.member_plans import FetchDepth, Fetcher
+from exactstream.elastic.member_server import SplitServer
 from exactstream.elastic.messages import (
     CoordinatorAddress,
     Coordinators,
@@ -86,6 +87,7 @@ class MemberSession:
         self._join: GroupJoin | None = None  # Until it has a result.
         self._join_number = self._run_number = self._item_number = 0
         self._join_time = 0.0
+        self._server: SplitServer | None = None
         self._farewell: tuple[Farewell, Callable[[], object]] | None = None
 
     @property
@@ -121,6 +123,15 @@ class MemberSession:
             entry.send_ping(self._item_number, now)
         self._find_coordinator(self._join, now)
 
+    def serve_splits(
+        self, weight: float, finish: Callable[[Exception | None], object], now: float
+    ) -> None:
+        """Own splits instead of joining a group."""
+        timeout_seconds = self._timeouts.join_seconds
+        self._server = SplitServer(self._coordinators, weight, timeout_seconds, finish, now)
+        if self.final_error:
+            self._server.finish(self.final_error)
+
     def cancel_join(self, membership: Membership) -> None:
         """The trainer's call was interrupted, perhaps after the group had started."""
         if membership is self._membership and not membership.error:
@@ -142,6 +153,8 @@ class MemberSession:
         """End the membership, and refuse every later join."""
         self.final_error = self.final_error or error
         self._end_membership(error)
+        if self._server:
+            self._server.finish(error)
 
     def close(self, error: Exception) -> None:
         """Give every pending checkpoint a result."""
@@ -179,6 +192,8 @@ class MemberSession:
             return
         entry.unanswered_time = math.inf
         is_leader = entry.address == self._coordinators.leader
+        if self._server and is_leader:
+            self._server.receive_time = now
         for membership in self._list_memberships(entry):
             membership.receive_time = now
         if isinstance(message, GroupEvent):
@@ -212,6 +227,9 @@ class MemberSession:
         self._coordinators.set_hosted(address)
 
     def check_timers(self, now: float) -> None:
+        if self._server:
+            self._server.check_timers(self._owners.list_holdings, now)
+            return
         coordinators = self._coordinators
         for membership in self._list_memberships():
             had_error = membership.error
@@ -290,6 +308,8 @@ class MemberSession:
             return
         # The sender also counts on this worker's ownerships if the join has ended here.
         self._run_number, coordinators.leader = start.run_number, entry.address
+        if self._server:
+            self._server.lineage_id, self._server.receive_time = start.position.lineage_id, now
         self._owners.handle_group_start(start)
         if join and membership:
             self._join, self.awaited = None, ""
@@ -304,7 +324,7 @@ class MemberSession:
 
     def _handle_end(self, message: GroupEnd, is_leader: bool) -> None:
         error, membership = message.error.to_error(), self._membership
-        if is_leader and not isinstance(error, GroupError):
+        if (is_leader or self._server) and not isinstance(error, GroupError):
             self.fail(error)
         elif not message.run_number:
             if self._join:
@@ -321,6 +341,8 @@ class MemberSession:
             self._coordinators.stop_hosting()
         elif isinstance(message, Dismissal):
             self._check_farewell(is_dismissed=True)
+            if self._server:
+                self._server.finish(None)
 
     def _fail_join(self, error: Exception) -> None:
         if isinstance(error, RolledBackError | RunSupersededError):

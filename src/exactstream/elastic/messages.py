@@ -103,6 +103,17 @@ class Ping(Message, frozen=True):
     item_number: int = 0
 
 
+class ServerHeartbeat(Message, frozen=True):
+    """The worker joins no group, and offers to own `weight` times as many splits as a member.
+
+    A leader admits it with a `GroupStart`, and sends a `Dismissal` after the end of the data.
+    """
+
+    weight: float
+    lineage_id: str  # Of `holdings`.
+    holdings: list[Holding]
+
+
 class Consumption(Message, frozen=True):
     """The consumer has taken the steps before `step`, and asks for the plans before `stop_step`."""
 
@@ -342,6 +353,7 @@ WorkerMessage = (
     | GroupJoin
     | JoinCancel
     | Ping
+    | ServerHeartbeat
     | Farewell
     | LaunchFailure
     | GroupRequest

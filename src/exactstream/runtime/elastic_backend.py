@@ -115,6 +115,15 @@ class ElasticBackend(LoaderBackend):
                 warn_about_idle_ranks(world_size, job.get_batch_size(step), self.resources.balance)
         return request
 
+    def check_server_weight(self, weight: float | None) -> float:
+        """Return the weight with which this loader serves splits."""
+        self.run.lifecycle.check_running()
+        if self.run.group:
+            raise ConfigurationError("serve_splits needs a loader that has not called join_group")
+        if weight is None:
+            return max(1, self.resources.options.transform.pool_size)
+        return check_number("weight", weight, 0.001, 1e6)
+
     def wait_until_started(self) -> None:
         """Only `join_group` waits for other workers."""
 

@@ -4,8 +4,10 @@ import asyncio
 import secrets
 import socket
 import threading
+import time
 from collections.abc import Callable, Mapping
 from contextlib import ExitStack, closing
+from queue import SimpleQueue
 
 from msgspec.structs import replace
 
@@ -28,7 +30,7 @@ from exactstream.runtime.original_check import OriginalCheck
 from exactstream.runtime.owners import OwnerRuntime
 from exactstream.runtime.resources import LoaderResources
 from exactstream.runtime.shared_roots import open_shared_launch
-from exactstream.threads import DaemonThreadPool
+from exactstream.threads import WAIT_SLICE_SECONDS, DaemonThreadPool
 
 _FETCHED_SHARE = 1 / 8  # Of `max_bytes`, for the batches that the consumer has not taken.
 _MONITOR_SECONDS = 1.0
@@ -126,6 +128,15 @@ class ElasticRun(BaseRun):
                 self._network.call_soon(self._session.cancel_join, group.membership)
             raise
         return group
+
+    def serve_splits(self, weight: float) -> None:
+        results: SimpleQueue[Exception | None] = SimpleQueue()
+        self.call_with_time(self._session.serve_splits, weight, results.put)
+        while results.empty():
+            self.lifecycle.check_running()
+            time.sleep(WAIT_SLICE_SECONDS)
+        if error := results.get():
+            raise error
 
     def check_originals(self, state: JobState, *, has_ended: bool) -> None:
         """Start the check after a step of `state`, and wait for it at the end of the data."""

@@ -20,12 +20,14 @@ from exactstream.elastic.messages import (
     JoinCancel,
     Ping,
     Pong,
+    ServerHeartbeat,
 )
 from exactstream.exchange.messages import RelayedReply, RelayedRequest
 from exactstream.options import TimeoutOptions
 from exactstream.order.events import Message
 
 _PONG = Pong()
+_SERVER_CHECK_SECONDS = 0.1
 
 
 class GroupCoordinator:
@@ -54,6 +56,7 @@ class GroupCoordinator:
         self._hosted: dict[Worker, CoordinatorAddress] = {}
         self._announced = Coordinators([address])
         self._needs_leader_check = False
+        self._server_check_time = 0.0
         self.leadership = Leadership(
             address.coordinator_id,
             settings,
@@ -89,6 +92,8 @@ class GroupCoordinator:
             if worker.join:
                 awaited = self._joins.describe_awaited(worker.join)
             link.send_message(Pong(awaited) if awaited else _PONG)
+        elif isinstance(message, ServerHeartbeat):
+            self.leadership.servers.add_heartbeat(worker, message)
         elif isinstance(message, GroupJoin):
             if message.join_number > worker.join_number:
                 worker.join_number = message.join_number
@@ -111,6 +116,11 @@ class GroupCoordinator:
         Returns:
             Whether to call it again once the waiting messages are handled.
         """
+        if now >= self._server_check_time:
+            self._server_check_time = now + _SERVER_CHECK_SECONDS
+            for worker in self.leadership.servers.list_silent_workers(now):
+                worker.link.close()
+                self.remove_link(worker.link, now)
         addresses = sorted({self._address, *self._hosted.values()})
         if addresses != self._announced.addresses:
             self._announced = Coordinators(addresses)

@@ -27,6 +27,8 @@ class Dealer:
     """Limits ownerships, and deals the gaps that this leaves."""
 
     def __init__(self, table: OwnershipTable, log: StepLog) -> None:
+        self.servers: dict[Worker, None] = {}  # They outlast groups.
+        self._has_new_server = False
         self._table = table
         self._log = log
         self._members: list[Worker] = []  # Those of the last group.
@@ -40,7 +42,7 @@ class Dealer:
         """Revoke the ownerships of other workers, and of those that have missed a `GroupStart`."""
         following = {w for w in members if w.join and w.join.last_run_number == w.run_number}
         for worker in self._table.list_owners():
-            if worker not in following:
+            if worker not in following and worker not in self.servers:
                 self._table.revoke_worker(worker)
         self._members = members
         self._deal_time, self._rebalance_time = now, now + _REBALANCE_SECONDS
@@ -50,7 +52,11 @@ class Dealer:
     def readmit_worker(self, worker: Worker) -> None:
         self._members = [worker if w.worker_id == worker.worker_id else w for w in self._members]
 
+    def add_server(self, worker: Worker) -> None:
+        self.servers[worker], self._has_new_server = None, True
+
     def remove_worker(self, worker: Worker, now: float) -> None:
+        self.servers.pop(worker, None)
         if self._table.list_ownerships(worker):
             self._table.revoke_worker(worker)
             self._deal_time = now + _LOSS_DELAY_SECONDS
@@ -99,19 +105,26 @@ class Dealer:
         self._sample_time = now + _SAMPLE_SECONDS
         awaited = table.open.values() if is_awaited and not has_lead else ()
         slowed = self._capacities.add_sample(awaited, now)
-        if not (slowed or (has_lead and now >= self._rebalance_time)):
+        # A job that lacks CPUs never gets a lead, and a new server is there to end that.
+        is_forced = bool(awaited) and self._has_new_server
+        if not (slowed or ((has_lead or is_forced) and now >= self._rebalance_time)):
             return
         self._rebalance_time = now + _REBALANCE_SECONDS
         is_stable = all(w.is_connected and not (w.join or w.is_closing) for w in self._members)
         if is_stable and (capacities := self._list_capacities()):
-            max_count = math.inf if slowed else _REBALANCED_SHARE * self._log.split_count
-            table.limit_surplus(slowed or table.list_owners(), capacities, head_item, max_count)
+            max_count = (
+                math.inf if slowed or is_forced else _REBALANCED_SHARE * self._log.split_count
+            )
+            workers = table.list_owners() if is_forced or not slowed else slowed
+            self._has_new_server &= not is_forced
+            table.limit_surplus(workers, capacities, head_item, max_count)
 
     def deal_gaps(self, needed_item: int, now: float, *, is_awaited: bool) -> list[Deal]:
         if now < self._deal_time or not self._table.unchecked_splits:
             return []
         members, capacities = self._members, self._list_capacities()
-        is_cut_off = len(self._list_usable_workers()) < _MIN_REMAINING_SHARE * len(members)
+        usable_count = sum(not worker.heartbeat for worker in self._list_usable_workers())
+        is_cut_off = usable_count < _MIN_REMAINING_SHARE * len(members)
         is_ending = any(w.is_closing and not w.hello.is_departing for w in members)
         if is_cut_off or not capacities or (is_ending and not is_awaited):
             self._deal_time = now + _LOSS_DELAY_SECONDS
@@ -119,7 +132,8 @@ class Dealer:
         return list(self._table.deal_gaps(needed_item, capacities))
 
     def _list_usable_workers(self) -> list[Worker]:
-        return [w for w in self._members if w.is_connected and w not in self._failed_workers]
+        workers = (*self._members, *self.servers)
+        return [w for w in workers if w.is_connected and w not in self._failed_workers]
 
     def _list_capacities(self) -> dict[Worker, float]:
         """Return the workers that may get splits, in the order in which they do."""
@@ -128,5 +142,5 @@ class Dealer:
         if len(workers) > self._log.split_count:  # Then the first of each machine get the splits.
             counts: defaultdict[str, Iterator[int]] = defaultdict(itertools.count)
             workers.sort(key=lambda worker: next(counts[worker.hello.host_name]))
-        capacities = {w: c for w in workers if (c := self._capacities.get_capacity(w))}
+        capacities = {w: c * w.weight for w in workers if (c := self._capacities.get_capacity(w))}
         return capacities or dict.fromkeys(workers, 1.0)

@@ -22,7 +22,7 @@ from exactstream.elastic.coordinator.plan_stream import PlanStream
 from exactstream.elastic.coordinator.plans import StepPlanner
 from exactstream.elastic.coordinator.production import Production
 from exactstream.elastic.coordinator.steps import StepCutter
-from exactstream.elastic.coordinator.workers import Worker
+from exactstream.elastic.coordinator.workers import Worker, broadcast_message
 from exactstream.elastic.messages import (
     Consumption,
     Dismissal,
@@ -205,6 +205,8 @@ class Group:
             if step <= received_step:
                 del self._farewell_steps[index]
                 self.members[index].link.send_message(Dismissal())
+                if self.stream.end_step is not None and step >= self.stream.end_step:
+                    broadcast_message(self.production.dealer.servers, Dismissal())
 
     def find_timeout(self, now: float) -> Exception | None:
         cutoff_time = now - self._timeout_seconds

@@ -20,6 +20,7 @@ from exactstream.elastic.coordinator.group import Group
 from exactstream.elastic.coordinator.group_start import GroupStarter, refuse_other_settings
 from exactstream.elastic.coordinator.log_replica import LogReplica
 from exactstream.elastic.coordinator.production import Production
+from exactstream.elastic.coordinator.split_servers import SplitServers
 from exactstream.elastic.coordinator.standbys import Standbys
 from exactstream.elastic.coordinator.workers import PendingGroup, Worker, broadcast_message
 from exactstream.elastic.group_log import GroupLog
@@ -78,6 +79,7 @@ class Leadership:
         self.error: BaseException | None = None
         self.group: Group | None = None
         self.production: Production | None = None
+        self.servers = SplitServers()
         self._coordinator_id = coordinator_id
         self._settings = settings
         self._timeouts = timeouts
@@ -136,7 +138,10 @@ class Leadership:
 
     def remove_worker(self, worker: Worker, now: float) -> None:
         self.remove_member(worker, now)
+        self.servers.remove_worker(worker)
         if self.production:
+            if self.group and worker.heartbeat and self.production.table.list_ownerships(worker):
+                self.group.stream.repeat_unconsumed_plans()
             self.production.dealer.remove_worker(worker, now)
 
     def cancel_membership(self, worker: Worker) -> None:
@@ -190,6 +195,9 @@ class Leadership:
     def _check_timers(self, now: float) -> None:
         if self.group and (timeout := self.group.find_timeout(now)):
             self._end_group(timeout)
+        if self.group:
+            for worker in self.servers.list_new_workers(self.group.production):
+                self._admit_server(worker, self.group, None)
         if self.group and now >= self._standby_time:
             self._standby_time = now + _FOLLOW_SECONDS
             self._standbys.update_hosts([w for _, w in sorted(self.group.members.items())], now)
@@ -361,8 +369,9 @@ class Leadership:
         production = self.production or Production(self._group_log.job, point, replica, position)
         self.production = production
         production.start_group(run_number, list(members.values()), position, now)
+        servers = self.servers.list_new_workers(production)
         if is_takeover:
-            production.adopt_holdings(list(members.values()))
+            production.adopt_holdings([*members.values(), *servers])
         self.group = self._last_group = group = Group(
             run_number, self._settings, join, members, production, position, self._timeouts, now
         )
@@ -393,6 +402,8 @@ class Leadership:
             )
             worker.link.send_message(start)
             worker.join, worker.run_number, worker.receive_time = None, run_number, now
+        for worker in servers:
+            self._admit_server(worker, group, logged_item)
         group.stream.update_window()
         if is_takeover:
             production.send_phases()
@@ -401,6 +412,11 @@ class Leadership:
                 production.move_splits_from(worker)
         self._standby_time, self._check_time = now + _FOLLOW_SECONDS / 2, now
         logger.info("Run %d starts at step %d on %d ranks", run_number, join.step, join.world_size)
+
+    def _admit_server(self, worker: Worker, group: Group, logged_item: int | None) -> None:
+        group.production.add_server(worker)
+        numbers = [ownership.number for ownership in group.production.table.list_ownerships(worker)]
+        worker.link.send_message(self._create_start(group, 0, numbers, logged_item, is_new=True))
 
     def _create_start(
         self,

@@ -71,6 +71,13 @@ class PlanStream:
         if step in self._extents:
             self._requests[step].add(member)
 
+    def repeat_unconsumed_plans(self) -> None:
+        """An owner is lost, and a fetch from it may hang."""
+        for member, consumed_step in self.consumed_steps.items():
+            for step in self._extents:
+                if step >= consumed_step:
+                    self._requests[step].add(member)
+
     def repeat_plans(self, member: int, first_step: int) -> None:
         """Send a member that has reconnected what it may have missed."""
         for step in self._extents:

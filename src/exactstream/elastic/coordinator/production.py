@@ -80,14 +80,20 @@ class Production:
         if position.item_number < self._position.item_number:
             self.table.unchecked_splits.update(range(self.log.split_count))
         self._position, self._next_number = position, run_number << 32
-        self.addresses = {w.worker_id: w.hello.exchange_address for w in workers}
+        self.addresses = {
+            w.worker_id: w.hello.exchange_address for w in (*workers, *self.dealer.servers)
+        }
+
+    def add_server(self, worker: Worker) -> None:
+        self.dealer.add_server(worker)
+        self.addresses[worker.worker_id] = worker.hello.exchange_address
 
     def adopt_holdings(self, workers: list[Worker]) -> None:
         """Take over the pipelines of earlier leaders. Of two that overlap, the newer one stays."""
         log, position = self.log, self._position
         lag_count = _MAX_ADOPTED_LAG_STEPS * self._job.get_batch_size(position.step)
         min_item = max(log.start_item, 2 * position.item_number - log.head_item - lag_count)
-        holdings = [(holding, w) for w in workers if w.join for holding in w.join.holdings]
+        holdings = [(holding, w) for w in workers for holding in w.list_holdings(log.lineage_id)]
         for holding, worker in sorted(holdings, key=lambda pair: -pair[0].ownership_number):
             ownership = Ownership(
                 holding.ownership_number,

@@ -5,7 +5,14 @@ from dataclasses import dataclass, field
 
 from exactstream.coordination.messages import ErrorDescription, format_ranks
 from exactstream.elastic.links import Link
-from exactstream.elastic.messages import GroupJoin, Hello, JoinFailure, Position
+from exactstream.elastic.messages import (
+    GroupJoin,
+    Hello,
+    Holding,
+    JoinFailure,
+    Position,
+    ServerHeartbeat,
+)
 from exactstream.errors import GroupError
 from exactstream.order.events import Message
 
@@ -19,6 +26,7 @@ class Worker:
     Attributes:
         settings_difference: Empty if its settings match the coordinator's, and None until known.
         join: Until it is cancelled or answered.
+        heartbeat: The last one, if the worker only serves splits.
         join_number: That of its last join.
         run_number: That of the last `GroupStart` on this connection.
     """
@@ -28,6 +36,7 @@ class Worker:
     receive_time: float
     settings_difference: str | None = None
     join: GroupJoin | None = None
+    heartbeat: ServerHeartbeat | None = None
     join_number: int = -1
     run_number: int = 0
     is_connected: bool = True
@@ -36,6 +45,16 @@ class Worker:
     @property
     def worker_id(self) -> int:
         return self.hello.worker_id
+
+    @property
+    def weight(self) -> float:
+        return self.heartbeat.weight if self.heartbeat else 1.0
+
+    def list_holdings(self, lineage_id: str) -> list[Holding]:
+        """A server can outlast a launch. The fence keeps a member of another lineage out."""
+        if self.heartbeat:
+            return self.heartbeat.holdings if self.heartbeat.lineage_id == lineage_id else []
+        return self.join.holdings if self.join else []
 
 
 def broadcast_message(workers: Iterable[Worker], message: Message) -> None:
