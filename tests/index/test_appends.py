@@ -26,6 +26,7 @@ def use_small_tables(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setattr(key_lookup, "_MAX_TABLE_ROW_COUNT", 250)
     monkeypatch.setattr(key_lookup, "_MAX_PARTITION_ENTRY_COUNT", 100)
+    monkeypatch.setattr(lookup_tables, "_MAX_ENTRY_COUNT", 500)
     monkeypatch.setattr(lookup_tables, "_PAGE_ENTRY_BITS", 5)
     monkeypatch.setattr(lookup_tables, "_MAX_SKIPPED_BYTES", 500)
     monkeypatch.setattr(groups, "_MIN_KEPT_GROUP_FILE_COUNT", 1)

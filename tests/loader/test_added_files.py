@@ -156,3 +156,23 @@ def test_wrong_builds_are_refused(capsys):
     sources = [text for name in ("default", "new") for text in ("--source", name, "index")]
     assert main(["show", *sources, "--checkpoint-location", "job", "--step", "1", "--json"]) == 0
     assert list(map(int, re.findall(r'"row_id": ?(\d+)', capsys.readouterr().out))) == keys
+
+
+def test_rollback_skips_added_rows_and_keeps_their_build():
+    write_file("a", range(100))
+    first = run_build()
+    keys = read_keys("index", 1)
+    write_file("b", range(100, 200))
+    run_build()
+    sources = {"default": Source("index"), "new": Source("index", added_after=first)}
+    keys += read_keys(sources, 1)
+    skipped_keys = read_keys(sources, 3)
+    write_file("c", range(200, 300))
+    run_build()
+    (checkpoint_id,) = (
+        path.name for path in Path("job/manifests").iterdir() if int(path.name.split("-")[0]) == 2
+    )
+    assert main(["rollback", "job", checkpoint_id, "--skip-steps", "2:5"]) == 0
+    keys += read_keys(sources, global_batch_size=4)
+    assert max(skipped_keys) >= 100
+    assert sorted(keys + skipped_keys) == list(range(200))

@@ -8,6 +8,7 @@ See journal/appends.md.
 
 from __future__ import annotations
 
+from collections import deque
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from itertools import pairwise
@@ -31,6 +32,7 @@ from exactstream.order.shuffle import compute_offsets, derive_keys
 from exactstream.storage import Store
 
 KEY_BITS = 63
+_MAX_ENTRY_COUNT = 9 << 20  # A table ends after the span that reaches it, which bounds the memory.
 _PAGE_ENTRY_BITS = 14
 _MAX_SKIPPED_BYTES = 1 << 20  # Between two detail pages of one request.
 _MAX_DUPLICATE_COUNT = 16  # Of one value of `key_columns` in a span. They only name an error.
@@ -117,7 +119,7 @@ def _has_common_value(page: IntArray, queries: IntArray) -> bool:
 
 
 class TableTask(NamedTuple):
-    """Stores a table. Its result is None if some keys are damaged.
+    """Stores a table, or several if its rows have many keys. A result is None for damaged keys.
 
     Attributes:
         precision_bits: A prefix page accepts one in two to this power of the absent keys.
@@ -138,10 +140,19 @@ class TableTask(NamedTuple):
         return 8 * sum(span.stop - span.start for span in self.spans)
 
     def compute_results(self, context: TaskContext) -> list[LookupTable | None]:
-        try:
-            keys, tags, rows = self._sort_entries(*self._read_entries(context.index_store))
-        except (FileNotFoundError, DataError):
-            return [None]
+        store, spans, tables = context.index_store, deque(self.spans), list[LookupTable | None]()
+        while spans:
+            try:
+                table_spans, entries = self._pop_entries(store, spans)
+            except (FileNotFoundError, DataError):
+                return [*tables, None]
+            tables.append(self._write_table(store, table_spans, *entries))
+            del entries
+        return tables
+
+    def _write_table(
+        self, store: Store, spans: list[TableSpan], keys: IntArray, tags: IntArray, rows: IntArray
+    ) -> LookupTable:
         entry_bits = len(keys).bit_length()
         page_bits = max(entry_bits - _PAGE_ENTRY_BITS, self.min_page_bits)
         suffix_bits = max(0, KEY_BITS - max(page_bits, entry_bits + self.precision_bits))
@@ -152,18 +163,23 @@ class TableTask(NamedTuple):
             prefix_pages.append([encode_ascending(keys[start:stop] - first_key >> suffix_bits)])
             columns = keys[start:stop] & (1 << suffix_bits) - 1, tags[start:stop], rows[start:stop]
             detail_pages.append(list(map(layout.pack_integers, columns)))
-        seed = int(compute_key(self.spans)[:15], 16)
+        seed = int(compute_key(spans)[:15], 16)
         numbered_pages = enumerate(prefix_pages + detail_pages)
         pages = [layout.encode_object(page, seed + number) for number, page in numbered_pages]
         object_hash = xxh3_64_intdigest(data := b"".join(pages))
-        context.index_store.write_object(layout.get_lookup_name(object_hash), data)
+        store.write_object(layout.get_lookup_name(object_hash), data)
         sizes = layout.pack_integers(list(map(len, pages)))
-        return [LookupTable(object_hash, self.spans, len(keys), suffix_bits, sizes, seed)]
+        return LookupTable(object_hash, spans, len(keys), suffix_bits, sizes, seed)
 
-    def _read_entries(self, store: Store) -> tuple[IntArray, IntArray, IntArray]:
-        """Return each entry's key and row, and each row's tag."""
-        key_parts, row_parts, tag_parts, row_count = [], [], [], 0
-        for _, digest, start, stop in self.spans:
+    def _pop_entries(
+        self, store: Store, pending_spans: deque[TableSpan]
+    ) -> tuple[list[TableSpan], list[IntArray]]:
+        """Return the spans of one table, and the columns of its sorted entries."""
+        key_parts, row_parts, tag_parts = list[IntArray](), [], []
+        spans, row_count, entry_count = list[TableSpan](), 0, 0
+        while pending_spans and entry_count < _MAX_ENTRY_COUNT:
+            spans.append(pending_spans.popleft())
+            _, digest, start, stop = spans[-1]
             for _, keys in iterate_file_keys(store, digest, create_range(start, stop)):
                 if self.has_key_columns:  # A row that cannot be decoded has no entry.
                     tag_parts.append(keys[:, SCHEMA_KEY].copy())
@@ -174,20 +190,31 @@ class TableTask(NamedTuple):
                 for column in columns:
                     key_parts.append(column[rows := np.flatnonzero(column)])
                     row_parts.append((rows + row_count).astype(np.int32))
+                    entry_count += len(rows)
                 row_count += len(keys)
-        return np.concatenate(key_parts), np.concatenate(row_parts), np.concatenate(tag_parts)
+        keys, rows = np.concatenate(key_parts), np.concatenate(row_parts)
+        del key_parts, row_parts
+        return spans, self._sort_entries(spans, keys, rows, np.concatenate(tag_parts))
 
-    def _sort_entries(self, keys: IntArray, rows: IntArray, tags: IntArray) -> list[IntArray]:
-        rows = rows[order := keys.argsort()]
-        keys = keys[order]
-        del order
-        repeated = np.flatnonzero(keys[1:] == keys[:-1])
+    def _sort_entries(
+        self, spans: list[TableSpan], keys: IntArray, rows: IntArray, tags: IntArray
+    ) -> list[IntArray]:
+        """This overwrites `keys` and `rows`. `tags` has one for each row."""
+        # Sorting the keys' high bits above their indices is several times as fast as `argsort`.
+        index_mask = (1 << len(keys).bit_length()) - 1
+        order = keys & ~index_mask
+        order |= np.arange(len(keys))
+        order.sort()
+        repeated = np.flatnonzero(order[1:] ^ order[:-1] <= index_mask)
         repeated = np.union1d(repeated, repeated + 1)
-        shared_keys, shared_rows = keys[repeated], rows[repeated]
-        rows[repeated] = shared_rows[np.lexsort([shared_rows, tags[shared_rows], shared_keys])]
-        values = np.stack([shared_keys, tags[rows[repeated]]])
+        order &= index_mask
+        tied = order[repeated]
+        order[repeated] = tied[np.lexsort([rows[tied], tags[rows[tied]], keys[tied]])]
+        keys[:], rows[:] = keys[order], rows[order]
+        del order
+        values = np.stack([keys[repeated], tags[rows[repeated]]])
         if self.has_key_columns:  # One key in all rows would otherwise fill one join task.
-            offsets = np.cumsum([span.stop - span.start for span in self.spans])
+            offsets = np.cumsum([span.stop - span.start for span in spans])
             values = np.vstack([values, offsets.searchsorted(rows[repeated], "right")])
             count = _MAX_DUPLICATE_COUNT
             surplus = repeated[count:][(values[:, count:] == values[:, :-count]).all(axis=0)]
