@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 StallCause = Literal["store", "transform", "pipeline", "rank", "training"]
+SERVER_RANK = -1
 
 
 @dataclass(frozen=True)
@@ -22,6 +23,7 @@ class Stall:
             do, or the innermost stack frames of the training code.
         read_seconds: With cause `store`, how long the read of `subject` had been running.
         rank, host: Where the cause is. Of several ranks, the one that has been stalled longest.
+            A worker that only serves splits has the rank -1.
         rank_count: The number of ranks with this cause.
     """
 
@@ -39,7 +41,8 @@ class Stall:
         return self.cause not in ("rank", "training")
 
     def __str__(self) -> str:
-        rank = f"rank {self.rank}" + (f" on {self.host}" if self.host else "")
+        rank = "a split server" if self.rank == SERVER_RANK else f"rank {self.rank}"
+        rank += f" on {self.host}" if self.host else ""
         location, latency = f", at {self.subject}" if self.subject else "", self.read_seconds or 0
         description = {
             "store": f"the store: {rank} has been reading {self.subject} for {latency:.2f} s",

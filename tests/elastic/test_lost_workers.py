@@ -129,7 +129,7 @@ def test_loader_is_usable_after_an_asynchronous_exception(create_job):
     with pytest.raises(GroupError, match="interrupted"):
         next(loader)
     job.join_group(workers)
-    interrupt_wait(lambda: next(loader), lambda: loader._backend._counters.current_wait_seconds)
+    interrupt_wait(lambda: next(loader), lambda: run.counters.current_wait_seconds)
     may_transform.set()
     job.train(2)
     interrupt_wait(

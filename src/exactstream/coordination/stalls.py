@@ -17,8 +17,26 @@ _RECURRENCE_SECONDS = 5.0
 logger = logging.getLogger(__name__)
 
 
+class StallLog:
+    """Logs one line for each stall, and another if its cause changes."""
+
+    def __init__(self, world_size: int) -> None:
+        self._world_size = world_size
+        self._logged_causes: set[str] = set()
+
+    def add_stall(self, stall: Stall) -> None:
+        if stall.cause not in self._logged_causes:
+            self._logged_causes.add(stall.cause)
+            # All ranks together also leave the training loop to evaluate or to save a model.
+            is_ordinary = (stall.cause, stall.rank_count) == ("training", self._world_size)
+            logger.log(logging.INFO if is_ordinary else logging.WARNING, "Stall: %s", stall)
+
+    def clear(self) -> None:
+        self._logged_causes.clear()
+
+
 class StallCollector:
-    """Logs one line for each stall, and another if its cause changes.
+    """Finds the stall of a static run.
 
     Attributes:
         stall: Set once the same kind of cause has lasted for `_CONFIRMATION_SECONDS`.
@@ -30,7 +48,7 @@ class StallCollector:
         self._membership = membership
         self._kind: str | None = None
         self._start_time = self._kind_time = self._onset_time = self._expiry_time = 0.0
-        self._logged_causes: set[str] = set()
+        self._log = StallLog(settings.world_size)
 
     def update_stall(
         self, list_awaited: Callable[[], list[int]], now: float, overdue_seconds: float
@@ -41,17 +59,10 @@ class StallCollector:
                 self._onset_time = now - stall.seconds
             self.stall = replace(stall, seconds=now - self._onset_time)
             self._expiry_time = now + _RECURRENCE_SECONDS * stall.is_in_pipeline
-            self._log_stall(self.stall)
+            self._log.add_stall(self.stall)
         elif now > self._expiry_time:
             self.stall = None
-            self._logged_causes.clear()
-
-    def _log_stall(self, stall: Stall) -> None:
-        if stall.cause not in self._logged_causes:
-            self._logged_causes.add(stall.cause)
-            # All ranks together also leave the training loop to evaluate or to save a model.
-            is_ordinary = (stall.cause, stall.rank_count) == ("training", self._settings.world_size)
-            logger.log(logging.INFO if is_ordinary else logging.WARNING, "Stall: %s", stall)
+            self._log.clear()
 
     def _find_confirmed_stall(
         self, list_awaited: Callable[[], list[int]], now: float, overdue_seconds: float

@@ -33,16 +33,18 @@ from exactstream.elastic.messages import (
     JoinFailure,
     OwnerOrder,
     PhaseProgress,
+    Ping,
     Pong,
     Window,
 )
 from exactstream.errors import GroupError, RolledBackError, RunSupersededError
 from exactstream.exchange.messages import RelayedReply, RelayedRequest
+from exactstream.metrics import Stall
 from exactstream.options import TimeoutOptions
 from exactstream.order.events import Message
 
 _MAX_PING_SECONDS = 2.0
-_JOIN_PING_SECONDS = 0.5
+_URGENT_PING_SECONDS = 0.5  # During a join or a stall.
 _FIRST_SEARCH_SECONDS = 2.0  # For live coordinators, before the first join. `now` starts at 0.
 _REPLACED_SILENCE_SECONDS = 1.0  # Until the checkpoints of a fenced coordinator are given up.
 # After this long, a join suspects that its members are connected to different coordinators.
@@ -68,6 +70,8 @@ class MemberSession:
     Attributes:
         final_error: Set once no join can succeed.
         awaited: What the join, or the group's next plan, waits for.
+        pong: The leader's last one.
+        own_stall: The caller sets what the worker observes.
     """
 
     _owners: Owners
@@ -78,6 +82,8 @@ class MemberSession:
     ) -> None:
         self.final_error: Exception | None = None
         self.awaited = ""
+        self.pong = Pong()
+        self.own_stall: Stall | None = None
         self._coordinators = CoordinatorLinks(replace(hello, settings=None), transport)
         self._settings = hello.settings
         self._timeouts = timeouts
@@ -112,7 +118,7 @@ class MemberSession:
             membership.end(self.final_error)
             return
         self._join_number += 1
-        self._join_time, self.awaited = now, ""
+        self._join_time, self.awaited, self.pong = now, "", Pong()
         holdings = self._owners.list_holdings()
         self._join = GroupJoin(self._join_number, *request, self._run_number, holdings)
         self._coordinators.broadcast_message(self._join)
@@ -120,7 +126,7 @@ class MemberSession:
             previous.end(GroupError(f"this worker has joined group {request.group_id} since"))
             self._earlier_memberships += [previous] * previous.awaits_outcomes
         for entry in self._coordinators.links.values():
-            entry.send_ping(self._item_number, now)
+            entry.send_ping(self._create_ping(), now)
         self._find_coordinator(self._join, now)
 
     def serve_splits(
@@ -176,7 +182,7 @@ class MemberSession:
         link.send_message(hello)
         if self._join:
             link.send_message(self._join)
-            entry.send_ping(self._item_number, now)
+            entry.send_ping(self._create_ping(), now)
 
     def remove_link(self, link: Link, reason: str, now: float) -> None:
         if entry := self._coordinators.find_link(link):
@@ -217,6 +223,7 @@ class MemberSession:
             link.send_message(replace(self._coordinators.hello, settings=self._settings))
         elif isinstance(message, Pong):
             self.awaited = message.awaited or ("" if is_leader else self.awaited)
+            self.pong = message if is_leader else self.pong
         elif is_leader:
             self._obey_leader(message)
 
@@ -228,7 +235,7 @@ class MemberSession:
 
     def check_timers(self, now: float) -> None:
         if self._server:
-            self._server.check_timers(self._owners.list_holdings, now)
+            self._server.check_timers(self._owners.list_holdings, self._create_ping(), now)
             return
         coordinators = self._coordinators
         for membership in self._list_memberships():
@@ -268,9 +275,16 @@ class MemberSession:
             and (not entry or membership.coordinator_id == entry.address.coordinator_id)
         ]
 
+    def _create_ping(self) -> Ping:
+        return Ping(self._item_number, self.own_stall)
+
     def _send_pings(self, now: float) -> None:
         coordinators, membership = self._coordinators, self._membership
-        interval = _JOIN_PING_SECONDS if self._join else _MAX_PING_SECONDS
+        interval = (
+            _URGENT_PING_SECONDS
+            if self._join or self.own_stall or self.pong.stall
+            else _MAX_PING_SECONDS
+        )
         if membership:
             interval = min(interval, membership.request.timeout_seconds / 4)
             if membership.plans:
@@ -279,7 +293,7 @@ class MemberSession:
         ids.update(earlier.coordinator_id for earlier in self._earlier_memberships)
         for coordinator_id, entry in coordinators.links.items():
             if (self._join or coordinator_id in ids) and now - entry.ping_time >= interval:
-                entry.send_ping(self._item_number, now)
+                entry.send_ping(self._create_ping(), now)
 
     def _find_coordinator(self, join: GroupJoin, now: float) -> None:
         """Search the store, and on rank 0 host a fallback, if the join may lack a coordinator."""

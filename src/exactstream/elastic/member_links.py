@@ -21,9 +21,9 @@ class CoordinatorLink:
     ping_time: float = -math.inf
     unanswered_time: float = math.inf  # Of the oldest ping after the last received message.
 
-    def send_ping(self, item_number: int, now: float) -> None:
+    def send_ping(self, ping: Ping, now: float) -> None:
         self.ping_time, self.unanswered_time = now, min(self.unanswered_time, now)
-        self.link.send_message(Ping(item_number))
+        self.link.send_message(ping)
 
     def is_responsive(self, now: float) -> bool:
         return now - self.unanswered_time < ANSWER_SECONDS

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 
 from exactstream.elastic.member_links import CoordinatorLinks
-from exactstream.elastic.messages import Holding, ServerHeartbeat
+from exactstream.elastic.messages import Holding, Ping, ServerHeartbeat
 from exactstream.errors import CoordinationError
 
 _HEARTBEAT_SECONDS = 0.4
@@ -42,7 +42,9 @@ class SplitServer:
             self._coordinators.set_search(None)
             finish(error)
 
-    def check_timers(self, list_holdings: Callable[[], list[Holding]], now: float) -> None:
+    def check_timers(
+        self, list_holdings: Callable[[], list[Holding]], ping: Ping, now: float
+    ) -> None:
         coordinators, silent_seconds = self._coordinators, now - self.receive_time
         if not self._finish or now < self._heartbeat_time + _HEARTBEAT_SECONDS:
             return
@@ -50,7 +52,7 @@ class SplitServer:
         coordinators.broadcast_message(ServerHeartbeat(self._weight, self.lineage_id, holdings))
         leader = coordinators.links.get(coordinators.leader_id)
         if leader:
-            leader.send_ping(0, now)
+            leader.send_ping(ping, now)
         coordinators.set_search(None if leader and silent_seconds < _SEARCH_SECONDS else "")
         if coordinators.hello.is_departing:
             self._departure_time = min(self._departure_time, now)

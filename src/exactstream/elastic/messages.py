@@ -18,6 +18,7 @@ from exactstream.coordination.messages import (
     StopQuery,
 )
 from exactstream.exchange.messages import PeerAddress, RelayedReply, RelayedRequest
+from exactstream.metrics import Stall
 from exactstream.order.events import (
     AuditEvent,
     AuditorEvent,
@@ -101,6 +102,7 @@ class Ping(Message, frozen=True):
     """A heartbeat. `item_number` tells a standby which part of the log to keep in memory."""
 
     item_number: int = 0
+    stall: Stall | None = None  # What the worker observes.
 
 
 class ServerHeartbeat(Message, frozen=True):
@@ -231,6 +233,8 @@ class HostRequest(Message, frozen=True):
 
 class Pong(Message, frozen=True):
     awaited: str = ""  # What the worker's join, or its group's next plan, waits for.
+    stall: Stall | None = None  # That of the job.
+    is_awaited: bool = False  # Whether a stall may be due to this worker's pipelines.
 
 
 class JoinFailure(Message, frozen=True):
@@ -276,6 +280,7 @@ class MemberPlan(Struct, frozen=True, array_like=True):
     items: bytes  # As in `StepPlan`, but `OWNER` is a worker ID.
     bad_rows: list[BadRow] = []
     dropped_row_ids: list[int] = []
+    filtered_row_count: int = 0
 
 
 class MemberPlans(Message, frozen=True):

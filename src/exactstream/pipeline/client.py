@@ -64,6 +64,12 @@ class ProcessClient(ABC):
     def get_status(self) -> PipelineStatus:
         return self._handle.read_status()
 
+    def find_blocking_read(self) -> tuple[float, str] | None:
+        read: tuple[float, str] | None = None
+        with suppress(TimeoutError):
+            read = self._handle.link.start_call("find_blocking_read").result(_REPLY_SECONDS)
+        return read
+
     def transform_rows(self, source_index: int, epoch: int, row_ids: list[int]) -> list[Any]:
         call = self._handle.link.start_call("transform_rows", source_index, epoch, row_ids)
         while not wait([call], _REPLY_SECONDS).done:
@@ -132,12 +138,6 @@ class PipelineClient(ProcessClient, StepQueue):
 
     def describe_main_cause(self) -> str | None:
         return self._main_cause
-
-    def find_blocking_read(self) -> tuple[float, str] | None:
-        read: tuple[float, str] | None = None
-        with suppress(TimeoutError):
-            read = self._handle.link.start_call("find_blocking_read").result(_REPLY_SECONDS)
-        return read
 
     def close(self) -> None:
         self._is_closed = True

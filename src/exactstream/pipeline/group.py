@@ -105,6 +105,10 @@ class PipelineGroup:
         arguments = (self.settings, self._state, self.pool, source_index, epoch, row_ids)
         return transform_requested_rows(*arguments)
 
+    def find_blocking_read(self) -> tuple[float, str] | None:
+        pipelines = list(self._pipelines.values())  # They share their stores.
+        return pipelines[0].find_blocking_read() if pipelines else None
+
     def measure_status(self) -> PipelineStatus:
         """The items and bytes are those that no consumer has taken."""
         statuses = [pipeline.status for pipeline in list(self._pipelines.values())]

@@ -30,6 +30,8 @@ class GroupClient(Protocol):
 
     def get_status(self) -> PipelineStatus: ...
 
+    def find_blocking_read(self) -> tuple[float, str] | None: ...
+
     def close(self) -> None: ...
 
 
@@ -41,6 +43,7 @@ class LocalGroupClient:
         self._group = group = PipelineGroup(pool, request_count, send)
         self.set_sources, self.transform_rows = group.set_sources, group.transform_rows
         self.get_status, self.close = group.measure_status, group.close
+        self.find_blocking_read = group.find_blocking_read
 
     def call_group(self, method_name: str, *arguments: object) -> None:
         getattr(self._group, method_name)(*arguments)

@@ -239,7 +239,8 @@ class _PipelineServer:
             pipeline.wake_thread()
 
     def find_blocking_read(self) -> tuple[float, str] | None:
-        return self._pipeline.find_blocking_read() if self._pipeline else None
+        pipeline = self._pipeline or self._group
+        return pipeline.find_blocking_read() if pipeline else None
 
     def transform_rows(
         self, source_index: int, epoch: int, row_ids: list[int]

@@ -2,6 +2,7 @@
 
 import logging
 import numbers
+from collections import Counter
 from collections.abc import Mapping
 from concurrent.futures import Future
 from dataclasses import replace
@@ -21,7 +22,6 @@ from exactstream.metrics import LoaderMetrics
 from exactstream.runtime import configuration, misuse
 from exactstream.runtime.backend import LoaderBackend
 from exactstream.runtime.balance import warn_about_idle_ranks
-from exactstream.runtime.delivery_counters import DeliveryCounters
 from exactstream.runtime.elastic_run import ElasticRun
 from exactstream.runtime.group_delivery import GroupDelivery
 from exactstream.runtime.resources import LoaderResources
@@ -65,7 +65,7 @@ class ElasticBackend(LoaderBackend):
         super().__init__(resources)
         self._replica_index = replica_index
         self._state = StateDictTracker(resources)
-        self._counters = DeliveryCounters()
+        self._filtered_row_count, self._token_counts = 0, Counter[str]()
         self._resumed_checkpoints: list[Checkpoint | None] = []  # Has one entry once it is read.
         self._started_group: GroupDelivery | None = None  # The last one.
         self._job = resources.pipeline.job  # With the batch sizes of that group.
@@ -147,21 +147,22 @@ class ElasticBackend(LoaderBackend):
         return self._get_started_group()[1].run_number
 
     def get_dropped_row_ids(self) -> dict[int, list[int]]:
-        return self._counters.dropped_row_ids
+        return self.run.counters.dropped_row_ids
 
     def take_batch(self) -> Batch:
-        run, counters = self.run, self._counters
+        run, counters = self.run, self.run.counters
         if not (group := run.group):
             run.lifecycle.check_running()
             raise GroupError("an elastic loader delivers batches only after join_group")
         if not counters.has_iterated:
             misuse.check_caller()
         run.saver.check_failures()
+        entry = None
         counters.start_wait()
         try:
             entry = group.wait_for_step()
         finally:
-            counters.end_wait()
+            counters.end_wait(has_step=entry is not None)
         request, start = group.membership.request, group.start
         assert start
         if start.state and request.rank == request.replica_index == 0:  # As a launch begins.
@@ -175,6 +176,9 @@ class ElasticBackend(LoaderBackend):
         batch = Batch(step, entry.collated, *arguments, lambda _: msgspec.structs.asdict(position))
         run.call_with_time(group.membership.record_consumption, position)
         counters.count_consumed_step(step)
+        self._filtered_row_count += entry.filtered_row_count
+        if entry.token_counts:  # Other threads may be reading the previous object.
+            self._token_counts = self._token_counts + entry.token_counts
         counters.count_delivered_step(step, request.world_size)
         self.last_batch_boundary = group.boundary = boundary
         group.taken_count += 1
@@ -236,8 +240,11 @@ class ElasticBackend(LoaderBackend):
         entries = group.entries.copy() if group else {}
         queued = [entry for index, entry in entries.items() if group and index >= group.taken_count]
         metrics = replace(
-            run.collect_metrics(self._counters),
+            run.collect_metrics(self.run.counters),
             step=group.boundary.step if group else 0,
+            filtered_row_count=self._filtered_row_count,
+            token_counts=dict(self._token_counts),
+            stall=run.get_stall(),
             queued_batch_count=len(queued),
             prefetched_row_count=sum(len(entry.step.rows) for entry in queued),
             prefetched_byte_count=sum(entry.byte_count for entry in queued),

@@ -5,7 +5,7 @@ import secrets
 import socket
 import threading
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import ExitStack, closing
 from queue import SimpleQueue
 
@@ -21,8 +21,10 @@ from exactstream.errors import CoordinationError, GroupError
 from exactstream.exchange.fetcher import ItemFetcher
 from exactstream.exchange.items import ReceivedItems
 from exactstream.exchange.messages import PeerAddress
+from exactstream.metrics import Stall
 from exactstream.order.state import JobState
 from exactstream.runtime.base_run import BaseRun
+from exactstream.runtime.delivery_counters import DeliveryCounters
 from exactstream.runtime.group_delivery import GroupContext, GroupDelivery
 from exactstream.runtime.launch import create_run_log_settings
 from exactstream.runtime.lifecycle import RunState
@@ -30,7 +32,9 @@ from exactstream.runtime.original_check import OriginalCheck
 from exactstream.runtime.owners import OwnerRuntime
 from exactstream.runtime.resources import LoaderResources
 from exactstream.runtime.shared_roots import open_shared_launch
+from exactstream.runtime.stall_monitor import StallMonitor, StallSample, sample_pipeline
 from exactstream.threads import WAIT_SLICE_SECONDS, DaemonThreadPool
+from exactstream.transform.call_monitor import CallMonitor
 
 _FETCHED_SHARE = 1 / 8  # Of `max_bytes`, for the batches that the consumer has not taken.
 _MONITOR_SECONDS = 1.0
@@ -51,6 +55,8 @@ class ElasticRun(BaseRun):
         assert store
         super().__init__(options.timeouts)
         self.group: GroupDelivery | None = None
+        self.counters = DeliveryCounters()
+        self._stall_monitor = StallMonitor(self.counters, self.lifecycle, self._take_sample)
         self.requested_checkpoint_id: str | None = None
         self._is_stop_requested = False
         self._original_check: OriginalCheck | None = None
@@ -95,6 +101,7 @@ class ElasticRun(BaseRun):
                 resources.collator,
                 DaemonThreadPool(1, "collate"),
                 options.timeouts.peer_seconds,
+                resources.pipeline.job.packing is not None,
             )
             cleanup.callback(self._context.collate_thread.close)
             self.lifecycle.enter_state(RunState.RUNNING)
@@ -121,6 +128,7 @@ class ElasticRun(BaseRun):
                 group.stop_participant.is_requested = True
             self.call_with_time(self._session.join_group, group.membership)
             group.wait_for_start()
+            self.counters.training_start_time = None
             self.requested_checkpoint_id = None  # Its later coordinators continue this launch.
         except BaseException as error:
             if not group.error:
@@ -157,6 +165,10 @@ class ElasticRun(BaseRun):
         if self.lifecycle.is_in_own_process and (group := self.group):
             group.stop_participant.is_requested = True
             self._network.call_soon(group.membership.request_stop)
+
+    def get_stall(self) -> Stall | None:
+        has_ended = self.group and self.group.membership.error
+        return self._session.pong.stall if self.lifecycle.is_running and not has_ended else None
 
     def call_with_time(self, function: Callable[..., object], *arguments: object) -> None:
         self._network.call_soon(lambda: function(*arguments, self._network.get_time()))
@@ -210,6 +222,18 @@ class ElasticRun(BaseRun):
         while True:
             await asyncio.sleep(_MONITOR_SECONDS)
             self.owners.check_timers(self._network.get_time())
+            is_awaited = self._session.pong.is_awaited
+            self._stall_monitor.update_stall(self.owners.call_monitors, is_awaited=is_awaited)
+            self._session.own_stall = self._stall_monitor.stall
+
+    def _take_sample(self, monitors: Sequence[CallMonitor]) -> StallSample | None:
+        now, is_waiting = time.monotonic(), self.counters.current_wait_seconds > 0
+        if self._session.pong.is_awaited:
+            sample = sample_pipeline(monitors, self.owners.find_blocking_read)
+            return sample or StallSample(now, "pipeline")
+        if not (is_waiting and self.counters.has_iterated and self.group):
+            return None
+        return StallSample(now, "pipeline" if self.group.has_next_items else "rank")
 
     def _fail_launch(self, error: Exception) -> None:
         failure = LaunchFailure(ErrorDescription.from_error(error))

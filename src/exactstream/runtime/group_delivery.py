@@ -2,6 +2,7 @@
 
 import logging
 import time
+from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -47,12 +48,15 @@ class GroupContext(NamedTuple):
     collator: Collator | None
     collate_thread: DaemonThreadPool
     peer_seconds: float
+    is_packed: bool
 
 
 class GroupStep(NamedTuple):
     step: Step
     collated: Any
     byte_count: int
+    filtered_row_count: int
+    token_counts: Counter[str]
 
 
 def _create_boundary(step: int, item_number: int) -> StepBoundary:
@@ -82,6 +86,10 @@ class GroupDelivery:
         self._end: Position | Exception | None = None
         self._wakeups: SimpleQueue[None] = SimpleQueue()
         self._collating_count = -1  # The `taken_count` of the last `collate` call inside `next()`.
+
+    @property
+    def has_next_items(self) -> bool:
+        return self._added_count > self.taken_count
 
     def check_usable(self) -> None:
         self._context.lifecycle.check_running()
@@ -169,7 +177,12 @@ class GroupDelivery:
         )
         step.replace_items(*items[:-1])
         self._added_count += 1
-        task = partial(self._queue_step, self._added_count - 1, step, items.byte_count)
+        token_counts = Counter[str]()
+        if self._context.is_packed:
+            for name, item in zip(step.source_names, step.items, strict=True):
+                token_counts[name] += len(item.token_ids) - item.padding_token_count
+        entry = GroupStep(step, None, items.byte_count, plan.filtered_row_count, token_counts)
+        task = partial(self._queue_step, self._added_count - 1, entry)
         if (collator := self._context.collator) and collator.runs_in_background:
             self._context.collate_thread.submit_task(partial(task, collator))
         else:
@@ -188,13 +201,12 @@ class GroupDelivery:
         is_counted = not self.membership.is_interrupted
         self._context.saver.finish_checkpoint(self, key, result, is_counted=is_counted)
 
-    def _queue_step(
-        self, index: int, step: Step, byte_count: int, collator: Collator | None
-    ) -> None:
+    def _queue_step(self, index: int, entry: GroupStep, collator: Collator | None) -> None:
+        step = entry.step
         try:
             if not self.error:
                 collated = collator.collate_step(step) if collator else None
-                self.entries[index] = GroupStep(step, collated, byte_count)
+                self.entries[index] = entry._replace(collated=collated)
                 self._wake_consumer()
         except BaseException as error:  # `collate` has raised `SystemExit`, for example.
             self.end_group(TransformError(f"collate raised {error!r} at step {step.step}"))

@@ -93,6 +93,9 @@ class OwnerRuntime(OwnerSet):
         self.wait_for_indexes()
         return self._group.transform_rows(source_index, epoch, row_ids)
 
+    def find_blocking_read(self) -> tuple[float, str] | None:
+        return self._group.find_blocking_read()
+
     def check_timers(self, now: float) -> None:
         for monitor in self.call_monitors:
             monitor.check_calls(now)

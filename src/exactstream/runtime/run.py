@@ -44,7 +44,7 @@ from exactstream.runtime.replaced_indexes import select_indexes
 from exactstream.runtime.resources import LoaderResources
 from exactstream.runtime.skip_filter import SkipFilter
 from exactstream.runtime.skip_replay import SkipReplay, create_replay_pipeline, explain_data_error
-from exactstream.runtime.stall_monitor import StallMonitor
+from exactstream.runtime.stall_monitor import StallMonitor, sample_delivery
 from exactstream.transform.call_monitor import CallMonitor
 
 _KEPT_STEP_SHARE = 1 / 8  # Of `max_bytes`, for replayed steps that the run then delivers.
@@ -83,7 +83,9 @@ class Run(BaseRun):
             saves_checkpoints=resources.saves_checkpoints,
         )
         self._resources = resources
-        self._stall_monitor = StallMonitor(self.delivery, self.lifecycle)
+        self._stall_monitor = StallMonitor(
+            self.delivery, self.lifecycle, partial(sample_delivery, self.delivery)
+        )
         self._start_state: JobState | None = None
         self._has_earlier_settings = False  # Whether the pipeline replays another order.
         settings = RunSettings(

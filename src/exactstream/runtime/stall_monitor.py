@@ -5,12 +5,13 @@ import threading
 import time
 import traceback
 from collections import Counter, deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import islice
 from typing import NamedTuple
 
 from exactstream.metrics import Stall, StallCause
 from exactstream.runtime.delivery import StepDelivery
+from exactstream.runtime.delivery_counters import DeliveryCounters
 from exactstream.runtime.lifecycle import RunLifecycle
 from exactstream.transform.call_monitor import CallMonitor
 
@@ -25,10 +26,13 @@ _SAMPLE_INTERVAL_SECONDS = 0.08
 _STACK_FRAME_COUNT = 3
 
 
-class _Sample(NamedTuple):
+class StallSample(NamedTuple):
     time: float
     cause: StallCause
     read: tuple[float, str] | None = None
+
+
+TakeSample = Callable[[Sequence[CallMonitor]], StallSample | None]
 
 
 class StallMonitor:
@@ -38,25 +42,28 @@ class StallMonitor:
         stall: This worker's own observation, from which the coordinator derives the job's.
     """
 
-    def __init__(self, delivery: StepDelivery, lifecycle: RunLifecycle) -> None:
+    def __init__(
+        self, delivery: DeliveryCounters, lifecycle: RunLifecycle, take_sample: TakeSample
+    ) -> None:
+        self._take_sample = take_sample
         self.stall: Stall | None = None
         self._delivery = delivery
         self._lifecycle = lifecycle
         self._wait_history: deque[tuple[float, float]] = deque()  # Times, with the total wait.
         self._wait_start_time: float | None = None
         self._sampler: threading.Thread | None = None
-        self._samples: list[_Sample] = []
+        self._samples: list[StallSample] = []
         self._last_rows = ""  # Those that the transform was last seen at.
         self._sampled_stall: Stall | None = None
 
-    def update_stall(self, monitors: Sequence[CallMonitor]) -> None:
-        """The network thread calls this periodically. It never blocks."""
+    def update_stall(self, monitors: Sequence[CallMonitor], *, is_awaited: bool = False) -> None:
+        """The network thread calls this periodically. With `is_awaited`, others wait for it."""
         delivery, history, now = self._delivery, self._wait_history, time.monotonic()
         history.append((now, delivery.stall_seconds))
         while history[0][0] < now - _WINDOW_SECONDS:
             history.popleft()
         wait_seconds = max(history[-1][1] - history[0][1], delivery.current_wait_seconds)
-        if wait_seconds < _MIN_WAIT_SECONDS or not self._lifecycle.is_running:
+        if (wait_seconds < _MIN_WAIT_SECONDS and not is_awaited) or not self._lifecycle.is_running:
             self._wait_start_time = self._sampled_stall = None
             self._last_rows = ""
         elif not (self._sampler and self._sampler.is_alive()):
@@ -87,7 +94,7 @@ class StallMonitor:
         """Add samples, and set `_sampled_stall` to the most frequent cause in the window."""
         for _ in range(_SAMPLE_COUNT):
             time.sleep(_SAMPLE_INTERVAL_SECONDS)
-            if sample := self._take_sample(monitors):
+            if self._lifecycle.is_running and (sample := self._take_sample(monitors)):
                 self._samples.append(sample)
         now = time.monotonic()
         self._samples = [s for s in self._samples if s.time > now - _WINDOW_SECONDS]
@@ -102,21 +109,29 @@ class StallMonitor:
             subject = self._last_rows = rows or self._last_rows
         self._sampled_stall = Stall(cause, now - start_time, subject, read_seconds)
 
-    def _take_sample(self, monitors: Sequence[CallMonitor]) -> _Sample | None:
-        """Return what a running `next()` call is waiting for."""
-        delivery, now = self._delivery, time.monotonic()
-        if not (self._lifecycle.is_running and (wait_seconds := delivery.current_wait_seconds)):
-            return None
-        step_queue = delivery.step_queue
-        is_collating = step_queue.step_count > 0 and not delivery.is_waiting_for_items
-        is_waiting_for_peers = delivery.is_waiting_for_items or (
-            not is_collating and step_queue.is_waiting_for_peers
-        )
-        if not (is_collating or is_waiting_for_peers):
-            if any(record.get_call() for monitor in monitors for record in monitor.table.records):
-                return _Sample(now, "transform")
-            if read := step_queue.find_blocking_read():
-                return _Sample(now, "store", read)
-        if not delivery.has_iterated and wait_seconds < _STARTUP_SECONDS:
-            return None
-        return _Sample(now, "rank" if is_waiting_for_peers else "pipeline")
+
+def sample_pipeline(
+    monitors: Sequence[CallMonitor], find_blocking_read: Callable[[], tuple[float, str] | None]
+) -> StallSample | None:
+    """Return a running transform call or read, if there is one."""
+    if any(record.get_call() for monitor in monitors for record in monitor.table.records):
+        return StallSample(time.monotonic(), "transform")
+    read = find_blocking_read()
+    return StallSample(time.monotonic(), "store", read) if read else None
+
+
+def sample_delivery(delivery: StepDelivery, monitors: Sequence[CallMonitor]) -> StallSample | None:
+    """Return what a running `next()` call of a static run is waiting for."""
+    if not (wait_seconds := delivery.current_wait_seconds):
+        return None
+    step_queue = delivery.step_queue
+    is_collating = step_queue.step_count > 0 and not delivery.is_waiting_for_items
+    is_waiting_for_peers = delivery.is_waiting_for_items or (
+        not is_collating and step_queue.is_waiting_for_peers
+    )
+    is_in_pipeline = not (is_collating or is_waiting_for_peers)
+    if is_in_pipeline and (sample := sample_pipeline(monitors, step_queue.find_blocking_read)):
+        return sample
+    if not delivery.has_iterated and wait_seconds < _STARTUP_SECONDS:
+        return None
+    return StallSample(time.monotonic(), "rank" if is_waiting_for_peers else "pipeline")

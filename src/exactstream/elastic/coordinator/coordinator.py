@@ -88,10 +88,11 @@ class GroupCoordinator:
         worker.receive_time = now
         if isinstance(message, Ping):
             self.leadership.record_position(message.item_number)
-            awaited = self.leadership.describe_awaited()
+            worker.stall, group = message.stall, self.leadership.group
             if worker.join:
-                awaited = self._joins.describe_awaited(worker.join)
-            link.send_message(Pong(awaited) if awaited else _PONG)
+                link.send_message(Pong(self._joins.describe_awaited(worker.join)))
+            else:
+                link.send_message(group.create_pong(worker) if group else _PONG)
         elif isinstance(message, ServerHeartbeat):
             self.leadership.servers.add_heartbeat(worker, message)
         elif isinstance(message, GroupJoin):

@@ -21,6 +21,7 @@ from exactstream.elastic.checkpoints import END_REASON, GroupCheckpoints
 from exactstream.elastic.coordinator.plan_stream import PlanStream
 from exactstream.elastic.coordinator.plans import StepPlanner
 from exactstream.elastic.coordinator.production import Production
+from exactstream.elastic.coordinator.stalls import GroupStalls
 from exactstream.elastic.coordinator.steps import StepCutter
 from exactstream.elastic.coordinator.workers import Worker, broadcast_message
 from exactstream.elastic.messages import (
@@ -31,6 +32,7 @@ from exactstream.elastic.messages import (
     GroupJoin,
     PlanReceipt,
     PlanRequest,
+    Pong,
     Position,
     ReceiptRequest,
 )
@@ -39,6 +41,7 @@ from exactstream.options import TimeoutOptions
 from exactstream.order.batch_sizes import apply_world_size
 
 UNKNOWN_ITEM = -1  # As a position's `item_number`, while the log has not reached its step.
+_STALL_SECONDS = 0.25
 _FINAL_STATUS_SECONDS = 1.0  # How long the coordinator's closing host waits for the others.
 
 
@@ -96,6 +99,7 @@ class Group:
             self.send_message,
         )
         self._stop_collector = StopCollector(self.settings, self, timeouts.checkpoint_seconds)
+        self._stalls, self._stall_time = GroupStalls(world_size), now
         self._held_reports: list[tuple[int, CursorReport | DependencyResult]] = []
         self._farewell_steps: dict[int, int] = {}  # Until the `Dismissal`.
         self._receipt_steps = dict.fromkeys(members, join.step)
@@ -244,18 +248,31 @@ class Group:
             closed_ranks=get_ranks(self._final_steps),
             pending_checkpoints=self.checkpoints.list_pending(now),
             error=None,
+            stall=self._stalls.stall,
             consumed_step=max(steps),
             stop_step=max(steps) if self.is_closed and all(self._final_steps.values()) else None,
         )
 
-    def describe_awaited(self) -> str:
+    def update_stall(self, now: float) -> None:
+        if now >= self._stall_time + _STALL_SECONDS:
+            self._stall_time, is_blocked = now, self.stream.is_blocked
+            log_seconds = self.production.measure_append_seconds(now) if is_blocked else 0.0
+            members = {i: w for i, w in self._all_members.items() if not w.join}
+            self._stalls.update_stall(members, self._find_awaited_worker(), log_seconds, now)
+
+    def create_pong(self, worker: Worker) -> Pong:
+        awaited = ""
+        if owner := self._find_awaited_worker():
+            awaited = f"the step log, or the owner of a split on {owner.hello.host_name}"
+        elif self.stream.is_blocked:
+            awaited = "an owner for the splits of a lost worker"
+        return Pong(awaited, self._stalls.stall, worker is self._stalls.awaited_worker)
+
+    def _find_awaited_worker(self) -> Worker | None:
         if not self.stream.is_blocked:
-            return ""
+            return None
         awaited = self._planner.awaited_ownerships
-        worker = awaited[-1].worker if awaited else self.production.find_awaited_worker()
-        if not worker:
-            return "an owner for the splits of a lost worker"
-        return f"the step log, or the owner of a split on {worker.hello.host_name}"
+        return awaited[-1].worker if awaited else self.production.find_awaited_worker()
 
     def end(self, error: BaseException) -> None:
         message = GroupEnd(self.run_number, ErrorDescription.from_error(error))

@@ -105,9 +105,6 @@ class Leadership:
     def record_position(self, item_number: int) -> None:
         self._host_item = item_number if item_number > 0 else self._host_item
 
-    def describe_awaited(self) -> str:
-        return self.group.describe_awaited() if self.group else ""
-
     def handle_message(self, worker: Worker, message: Message, now: float) -> None:
         group, index = self.group, self.group.find_index(worker) if self.group else None
         try:
@@ -196,6 +193,7 @@ class Leadership:
         if self.group and (timeout := self.group.find_timeout(now)):
             self._end_group(timeout)
         if self.group:
+            self.group.update_stall(now)
             for worker in self.servers.list_new_workers(self.group.production):
                 self._admit_server(worker, self.group, None)
         if self.group and now >= self._standby_time:

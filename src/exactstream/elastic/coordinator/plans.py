@@ -29,6 +29,7 @@ class PlannedStep(NamedTuple):
     offsets: list[int]
     bad_rows: dict[int, list[BadRow]]  # By rank, as in a static run.
     dropped_row_ids: dict[int, list[int]]
+    filtered_row_count: int  # Rank 0 counts them.
 
     def list_owner_ids(self, rank: int) -> list[int]:
         return self.owner_ids[self.offsets[rank] : self.offsets[rank + 1]]
@@ -46,6 +47,7 @@ class PlannedStep(NamedTuple):
             self.items[_ITEM_BYTES * offsets[rank] : _ITEM_BYTES * offsets[rank + 1]],
             self.bad_rows.get(rank, []),
             self.dropped_row_ids.get(rank, []),
+            0 if rank else self.filtered_row_count,
         )
 
 
@@ -77,8 +79,9 @@ class StepPlanner:
         owner_ids = worker_ids[indices]
         columns = (owner_ids, records["slot"][indices], records["fragment"][indices], microbatches)
         bad_rows: defaultdict[int, list[BadRow]] = defaultdict(list)
-        for split_id, row in log.list_bad_rows(extent.start_item, extent.next_position.item_number):
-            bad_rows[get_owner(split_id, world_size)].append(row)
+        changes = log.get_changes(extent.start_item, extent.next_position.item_number)
+        for passed in changes.bad_rows:
+            bad_rows[get_owner(passed.split_id, world_size)].append(passed.row)
         dropped: defaultdict[int, dict[int, None]] = defaultdict(dict)
         if items := extent.dropped_items:
             for slot, row_id in production.offers.list_row_ids(items.start, items.stop):
@@ -91,6 +94,7 @@ class StepPlanner:
             offsets.tolist(),
             bad_rows,
             {rank: list(row_ids) for rank, row_ids in dropped.items()},
+            int(changes.filtered_counts[:, -1].sum()),
         )
 
     def _has_offers(self, extent: StepExtent) -> bool:

@@ -162,6 +162,11 @@ class Production:
         """Have others supply the items that `worker` has not yet been asked to offer."""
         self.dealer.move_splits(worker, self.window.offer_stop_item)
 
+    def measure_append_seconds(self, now: float) -> float:
+        """Return the age of the step log's request, if the offers are waiting for it."""
+        is_behind = self._replica.is_busy and self.log.head_item < self.window.offer_stop_item
+        return now - self._segment_time if is_behind else 0.0
+
     def find_awaited_worker(self) -> Worker | None:
         """Return an owner that holds back the log."""
         ownership = self._planner.find_awaited_ownership() or self._least_reported.find_lowest()

@@ -14,6 +14,7 @@ from exactstream.elastic.messages import (
     ServerHeartbeat,
 )
 from exactstream.errors import GroupError
+from exactstream.metrics import Stall
 from exactstream.order.events import Message
 
 _MAX_FAILED_GROUP_COUNT = 64
@@ -37,6 +38,7 @@ class Worker:
     settings_difference: str | None = None
     join: GroupJoin | None = None
     heartbeat: ServerHeartbeat | None = None
+    stall: Stall | None = None  # That of its last ping.
     join_number: int = -1
     run_number: int = 0
     is_connected: bool = True
