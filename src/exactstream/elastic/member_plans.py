@@ -21,7 +21,7 @@ from exactstream.exchange.messages import PeerAddress, RelayedReply, RelayedRequ
 
 _AHEAD_SECONDS = 4.0
 _MIN_DEPTH, _MAX_DEPTH = 2, 256  # In steps.
-_REFILL_DIVISOR = 3  # A request follows once this part of the depth has been consumed.
+REFILL_DIVISOR = 3  # A request follows once this part of the depth has been consumed.
 _SMOOTHING = 1 / 8  # The weight of the newest value in a moving average.
 
 
@@ -207,6 +207,6 @@ class PlanQueue:
         new_step_count = stop_step - previous.stop_step if not self._end else 0
         taken_count = self.position.step - previous.step
         is_drained = taken_count and not self._untaken_steps  # An owner's error is then raised.
-        if is_drained or max(new_step_count, taken_count) >= -(-depth // _REFILL_DIVISOR):
+        if is_drained or max(new_step_count, taken_count) >= -(-depth // REFILL_DIVISOR):
             self._consumption = Consumption(self.position.step, stop_step)
             self._send_request(self._consumption)

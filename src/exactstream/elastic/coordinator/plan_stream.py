@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable
 from exactstream.elastic.coordinator.plans import PlannedStep, StepPlanner
 from exactstream.elastic.coordinator.production import Production
 from exactstream.elastic.coordinator.steps import StepCutter, StepExtent
+from exactstream.elastic.member_plans import REFILL_DIVISOR
 from exactstream.elastic.messages import Consumption, MemberPlans, Position, Window
 from exactstream.order.state import JobSettings
 
@@ -64,8 +65,10 @@ class PlanStream:
         if consumption.step > self._consumed_step:
             self._consumed_step = consumption.step
             self._is_window_due |= self.is_drained
-        if consumption.stop_step > self._stop_step:
-            self._stop_step, self._is_window_due = consumption.stop_step, True
+        # Members ask at different steps, and each new `_stop_step` costs a write to all of them.
+        depth = consumption.stop_step - consumption.step
+        if consumption.stop_step - self._stop_step >= max(1, depth // REFILL_DIVISOR):
+            self._stop_step = consumption.stop_step
 
     def request_step(self, member: int, step: int) -> None:
         if step in self._extents:
@@ -130,7 +133,9 @@ class PlanStream:
             del self._extents[step]
             self._requests.pop(step, None)
         batch_size = self._job.get_batch_size(cutter.position.step)
-        demanded_count = (self._stop_step + 1 - cutter.position.step) * batch_size
+        # The offers for the next plans are requested together with these, except at the start.
+        lead_count = min(self._stop_step - self._consumed_step, self._planned_count) // 2
+        demanded_count = (self._stop_step + lead_count + 1 - cutter.position.step) * batch_size
         offer_stop_item = cutter.position.item_number + max(
             demanded_count, cutter.count_awaited_items()
         )
@@ -168,6 +173,7 @@ class PlanStream:
             members = [m for m in self.consumed_steps if m not in self._repeating_members]
             self._send_steps(self._unsent, members)
             self._unsent = []
+            self.update_window()
 
     def _send_steps(self, steps: list[PlannedStep], members: Iterable[int]) -> None:
         has_last = not steps or steps[-1].extent.next_position == self._delivered_position

@@ -35,6 +35,7 @@ from exactstream.step_log.builder import SegmentBuilder
 from exactstream.step_log.reports import select_phase_change
 
 _SEGMENT_SECONDS = 2.0  # Between two segments, while the log is ahead of the offers.
+_PROGRESS_SECONDS = 2.0  # Likewise, between two confirmations that have a write of their own.
 _RETRY_SECONDS = 0.5
 _MAX_ADOPTED_LAG_STEPS = 64  # Beyond the log's lead. A new pipeline gets there sooner.
 
@@ -69,7 +70,7 @@ class Production:
         self._empty_segment_key: object = None  # The arguments that last gave no segment.
         self._next_number = 0
         self._known_phase_index = 0  # An owner may have it from an earlier leader's segment.
-        self._segment_time = 0.0
+        self._segment_time = self._progress_time = 0.0
         self.next_blocks = NextBlockTable()
         self.next_blocks.add_blocks(NextBlocks(point.item_number, point.state.resume_blocks))
 
@@ -120,6 +121,7 @@ class Production:
                 self.offers.release_items(window.released_item)
             self.window = window
             broadcast_message(self.table.list_owners(), window)
+            self._send_progress()  # It shares the window's write.
         self.next_blocks.advance_to_item(position.item_number)
 
     def send_phases(self) -> None:
@@ -182,11 +184,21 @@ class Production:
             self._grant_deals(deals)
         self.auditor.check_timers(now)
         self._planner.advance()
+        progress, sent = self._planner.progress, self._sent_progress
+        if (
+            (progress.phase_index, progress.request) != (sent.phase_index, sent.request)
+            or not has_lead
+            or now >= self._progress_time + _PROGRESS_SECONDS
+        ):
+            self._progress_time = now
+            self._send_progress()
+        if not self._replica.is_busy and self.auditor.are_samples_checked:
+            self._extend_log(now)
+
+    def _send_progress(self) -> None:
         if self._planner.progress != self._sent_progress:
             self._sent_progress = self._planner.progress
             broadcast_message(self.table.list_owners(), self._sent_progress)
-        if not self._replica.is_busy and self.auditor.are_samples_checked:
-            self._extend_log(now)
 
     def _create_planner(self) -> MergedPlanner:
         planner = MergedPlanner(
