@@ -34,3 +34,22 @@ ones were built, unless a row has figures.
   owners that start at different positions can report only a lower bound of that count. The log needs confirmations anyway.
 - **A join's list of ownerships can be stale.** A live leader whose host has left the group still sends orders until the new one has
   started. Each owner therefore confirms its range after a takeover, and its earlier reports are ignored.
+- **A plan message went out at almost every step.** Members estimate their depth alone, so one of 2,048 always asked for one more step.
+  The leader made 1.4 writes per worker and step, and was at 80% of a core. It now ignores a demand that adds less than a third of the
+  depth, and sends the next window and the confirmation in the same write.
+
+## A slow owner
+
+One worker's slow transform delays every step, since each needs all splits. The leader samples five times a second which owners the next
+plan waits for. A worker that is among the last quarter for 2 s keeps 3/4, then 1/4, then none of its share, and regains one level
+after five minutes. A round counts for at most 0.75 s, because moving a split in the middle of a long row only starts that row again.
+
+`python -m benchmarks.slow_worker --steps 70`: 8 workers, steps of 0.5 s, a transform of 0.1 s a step, and 20 times that on one worker.
+The jobs alternated three times on a loaded machine, and delivered the same rows. The figures are seconds per step.
+
+| | 0-10 s | 10-20 s | 20-30 s | Later |
+|---|---|---|---|---|
+| Static | 10.1, 10.2, 10.1 | 2.05, 2.06, 2.13 | 2.06, 2.07, 2.08 | 2.04, 2.04, 2.09 |
+| Elastic | 2.24, 2.27, 2.85 | 0.75, 0.88, 0.97 | 0.52, 0.54, 0.53 | 0.51, 0.52, 0.52 |
+
+I did not examine the static job's slow first step. A job without `elastic=True` moves no split, and stays slow.

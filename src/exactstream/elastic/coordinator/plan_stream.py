@@ -61,6 +61,8 @@ class PlanStream:
         return self._consumed_step >= self._delivered_position.step
 
     def add_consumption(self, member: int, consumption: Consumption) -> None:
+        if member not in self.consumed_steps:  # It is closing, and has missed plans since.
+            return
         self.consumed_steps[member] = consumption.step
         if consumption.step > self._consumed_step:
             self._consumed_step = consumption.step
