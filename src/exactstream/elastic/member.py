@@ -151,6 +151,9 @@ class MemberSession:
         if self._join:
             self._end_membership(GroupError("the loader is closed"))
         plans = self._membership.plans if self._membership else None
+        if self._membership and plans:
+            self._membership.drain_consumptions()
+            plans.close()
         self._farewell = (Farewell(plans.position.step if plans else 0, error), on_dismissal)
         self.send_to_leader(self._farewell[0])
         self._check_farewell()

@@ -1,6 +1,7 @@
 """One call of `join_group`, and the worker's membership of that group."""
 
 import math
+from collections import deque
 from typing import Any, NamedTuple, Protocol
 
 from exactstream.checkpoint.records import CheckpointEntry
@@ -62,6 +63,7 @@ class Membership:
         start, plans: Set once the group has started.
         error: Why the join or the membership has ended.
         receive_time: Of the last message from the group's coordinator.
+        consumptions: Any thread may add arguments of `record_consumption` for `check_timers`.
     """
 
     def __init__(
@@ -76,6 +78,7 @@ class Membership:
         self.plans: PlanQueue | None = None
         self.error: Exception | None = None
         self.receive_time = math.inf
+        self.consumptions: deque[tuple[Position, float]] = deque()
         self._listener = listener
         self._coordinators = coordinators
         self._reports = PendingReports(self._send_report, timeouts, listener.finish_checkpoint)
@@ -99,6 +102,10 @@ class Membership:
     def record_consumption(self, position: Position, now: float) -> None:
         if self.plans and not self.error:
             self.plans.record_consumption(position, now)
+
+    def drain_consumptions(self) -> None:
+        while self.consumptions:
+            self.record_consumption(*self.consumptions.popleft())
 
     def report_checkpoint(self, report: CursorReport, now: float) -> None:
         if self.error:
@@ -155,6 +162,7 @@ class Membership:
             self._send_request(self._stop_proposal)
 
     def check_timers(self, now: float) -> None:
+        self.drain_consumptions()
         self._reports.check_timers(now)
         if self.plans:
             self.plans.check_timers()

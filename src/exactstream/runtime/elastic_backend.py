@@ -174,7 +174,7 @@ class ElasticBackend(LoaderBackend):
         position = Position(start.position.lineage_id, boundary.step, boundary.slot)
         arguments = (self.resources.batch_format, self.batch_owner, start)
         batch = Batch(step, entry.collated, *arguments, lambda _: msgspec.structs.asdict(position))
-        run.call_with_time(group.membership.record_consumption, position)
+        group.report_consumption(position)
         counters.count_consumed_step(step)
         self._filtered_row_count += entry.filtered_row_count
         if entry.token_counts:  # Other threads may be reading the previous object.

@@ -28,6 +28,7 @@ from exactstream.threads import WAIT_SLICE_SECONDS, DaemonThreadPool
 
 T = TypeVar("T")
 _WARNING_SECONDS = 30.0
+_MIN_QUEUED_SECONDS = 1.0  # Four times the interval of the network thread's timer.
 # The coordinator takes a checkpoint's cursors from the step log.
 _NO_CURSORS = CursorSnapshot((0, 0), np.zeros(0, np.int64), np.zeros((0, 4), np.int64))
 
@@ -83,6 +84,7 @@ class GroupDelivery:
         self.entries: dict[int, GroupStep] = {}  # By the count of earlier ones.
         self._context = context
         self._added_count = 0
+        self._take_time: float | None = None
         self._end: Position | Exception | None = None
         self._wakeups: SimpleQueue[None] = SimpleQueue()
         self._collating_count = -1  # The `taken_count` of the last `collate` call inside `next()`.
@@ -126,6 +128,15 @@ class GroupDelivery:
             self.error = entry.collated.error
             raise self.error
         return entry
+
+    def report_consumption(self, position: Position) -> None:
+        """Waking the network thread hands it the GIL, so leave this to its timer if possible."""
+        now, consumptions = time.monotonic(), self.membership.consumptions
+        consumptions.append((position, now))
+        queued_count = self._added_count - self.taken_count - 1
+        queued_seconds, self._take_time = queued_count * (now - (self._take_time or now)), now
+        if queued_seconds < _MIN_QUEUED_SECONDS and 4 * len(consumptions) >= queued_count:
+            self._context.call_with_time(lambda _: self.membership.drain_consumptions())
 
     def _wait_for(self, find_result: Callable[[], T | None], name: str, max_seconds: float) -> T:
         seconds, warning_seconds = 0.0, _WARNING_SECONDS
