@@ -1,15 +1,16 @@
 """What the step log costs: stored bytes, CPU time, and its effect on a resume and on steps.
 
 python -m benchmarks.step_log format [CASE ...]    The real order and log, on synthetic row lengths
+python -m benchmarks.step_log rows                 A real loader, on the shortest rows
 python -m benchmarks.step_log store                A real loader, on MinIO with 30 ms of latency
 """
 
 import argparse
+import itertools
 import tempfile
 import time
 from collections import Counter, deque
 from contextlib import contextmanager, nullcontext
-from itertools import islice
 from pathlib import Path
 from unittest.mock import patch
 
@@ -17,7 +18,7 @@ import msgspec
 import numpy as np
 
 from benchmarks.harness.report import format_number, format_range, print_table
-from exactstream import Loader, LoaderOptions
+from exactstream import Loader, LoaderOptions, Source, TransformOptions
 from exactstream.checkpoint.encoding import encode_object
 from exactstream.coordination.step_log_writer import SEGMENT_SECONDS, StepLogWriter
 from exactstream.order.buffers import RowResults
@@ -163,11 +164,11 @@ def _run_loader(arguments: dict, mode: str, step_count: int, start_outage=None) 
         patch.object(StepLogWriter, "start") if mode == "no log" else nullcontext(),
         Loader(**arguments) as loader,
     ):
-        for batch in islice(loader, step_count):
+        for batch in itertools.islice(loader, step_count):
             if mode == "gate":
                 _ = batch.next_position
             waits.append(time.monotonic() - start_time)
-            if start_outage and len(waits) == 10:
+            if start_outage and len(waits) == 30:
                 start_outage()
             time.sleep(_STEP_SECONDS if start_outage else 0)
             start_time = time.monotonic()
@@ -184,7 +185,7 @@ def measure_store(outage_seconds: float) -> list:
         run_fault_proxy(bucket := server.create_bucket()) as proxy,
     ):
         index_location = create_corpus(Path(directory), 200_000, range(0, 200_000, 500))
-        for repeat, mode in ((repeat, mode) for repeat in range(3) for mode in results):
+        for repeat, mode in itertools.product(range(3), results):
             proxy.set_faults(latency_seconds=0.03)
             arguments = {
                 "index_location": index_location,
@@ -197,9 +198,10 @@ def measure_store(outage_seconds: float) -> list:
             resume_seconds, _ = _run_loader(arguments, mode, 1)
             request_count = sum("/step-log/" in r.path for r in proxy.get_requests())
             fault = {"failure": "unavailable", "failure_seconds": outage_seconds}
-            step_count = 12 + int(outage_seconds / _STEP_SECONDS)
+            step_count = 32 + int(outage_seconds / _STEP_SECONDS)
             stall_seconds = np.nan
-            if not repeat:
+            if not repeat:  # The fast run above has logged 1,000 steps ahead.
+                arguments["checkpoint_location"] += "-outage"
                 _, stall_seconds = _run_loader(
                     arguments, mode, step_count, lambda fault=fault: proxy.set_faults(**fault)
                 )
@@ -212,9 +214,36 @@ def measure_store(outage_seconds: float) -> list:
     ]
 
 
+def _has_even_id(row: dict) -> bool:
+    return row["id"] % 2 == 0
+
+
+def measure_rows() -> list:
+    """A `read_only` loader sends no reports. One process does all the work of either."""
+    rows, options = [], LoaderOptions(transform=TransformOptions(process_count=0))
+    with tempfile.TemporaryDirectory() as directory:
+        index_location = create_corpus(Path(directory), row_count := 1_500_000)
+        for batch_size, row_filter in ((32, None), (250_000, None), (2048, _has_even_id)):
+            seconds = {True: [], False: []}
+            for repeat, read_only in itertools.product(range(3), seconds):
+                start_time = time.process_time()
+                with Loader(
+                    Source(index_location, filter=row_filter),
+                    global_batch_size=batch_size,
+                    checkpoint_location=Path(directory, f"job-{batch_size}-{repeat}"),
+                    read_only=read_only,
+                    options=options,
+                ) as loader:
+                    count = sum(len(batch.rows) for batch in loader)
+                assert count == row_count // (2 if row_filter else 1)
+                seconds[read_only].append((time.process_time() - start_time) / row_count * 1e9)
+            rows.append([batch_size, bool(row_filter), *map(format_range, seconds.values())])
+    return rows
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("part", choices=["format", "store"])
+    parser.add_argument("part", choices=["format", "rows", "store"])
     parser.add_argument("cases", nargs="*", default=list(_CASES))
     parser.add_argument("--outage-seconds", type=float, default=60)
     arguments = parser.parse_args()
@@ -223,6 +252,9 @@ def main() -> None:
         header += [f"{name}, ms a step" for name in ("Owners", "Coordinator", "Checksums")]
         rows = map(measure_format, arguments.cases)
         print_table("Format, at 0.5 s a step", [*header, "create_state, ms"], rows)
+    elif arguments.part == "rows":
+        header = ["Batch size", "Filter", "Without the log", "With the log"]
+        print_table("CPU ns for a row of 15 bytes", header, measure_rows())
     else:
         header = ["Design", "First batch, s", "After a resume, s", "Log requests of that resume"]
         header += ["Waits in 1,000 steps without compute, s", "Waits during the outage, s"]

@@ -298,7 +298,7 @@ class Coordinator:
     def _create_status(self, now: float) -> RunStatus | None:
         if not (self._writer and self._planner and self._collector):
             return None
-        log = self._log_waits.writer.log if self._log_waits else None
+        lineage_id = self._log_waits.writer.find_position(0)[0] if self._log_waits else None
         status = create_run_status(
             self._settings,
             self._writer.run_log.run_number,
@@ -310,7 +310,7 @@ class Coordinator:
             now - get_idle_timeout_seconds(self._timeouts),
             self._stall_collector.stall,
         )
-        return replace(status, lineage_id=log.lineage_id if log else None)
+        return replace(status, lineage_id=lineage_id)
 
     def _answer_request(
         self, connection: Connection, request: LivenessRequest | StatusRequest, now: float

@@ -111,7 +111,8 @@ class ItemRecorder:
         reported_item: Where the next report starts.
     """
 
-    def __init__(self, first_item_number: int) -> None:
+    def __init__(self, first_item_number: int, *, needs_checksums: bool = True) -> None:
+        self._needs_checksums = needs_checksums
         self.stop_item = self.reported_item = self._assembled_item = first_item_number
         self._parts: deque[ItemChanges] = deque()
         self._later_changes = ItemChanges()  # Removed from `_parts`, but not yet in a step.
@@ -135,15 +136,16 @@ class ItemRecorder:
         else:
             numbers = occupied_slots.searchsorted(slots) + self._assembled_item
         self._assembled_item += len(occupied_slots)
-        self._item_numbers = np.concatenate([self._item_numbers, numbers])
         part = _describe_items(numbers, changes, rounds.rows)._replace(
             filtered_counts=_sum_filtered_rows(
                 numbers[filtered_indices], sources[filtered_indices], np.ones_like(filtered_indices)
             ),
             bad_rows=[PassedRow(numbers.item(i), split_ids.item(i), row) for i, row in bad_rows],
         )
-        checksums = compute_item_checksums(slots, sources, changes.values, part.fragments)
-        self._checksums = np.concatenate([self._checksums, checksums])
+        if self._needs_checksums:
+            checksums = compute_item_checksums(slots, sources, changes.values, part.fragments)
+            self._checksums = np.concatenate([self._checksums, checksums])
+            self._item_numbers = np.concatenate([self._item_numbers, numbers])
         if any(map(len, part)):
             self._parts.append(part)
 
@@ -158,10 +160,12 @@ class ItemRecorder:
         stop_item = self._assembled_item - pending_item_count
         if step.is_last_in_epoch and stop_item > self.stop_item:
             self._add_pass_ends(stop_item - 1)
-        count = self._item_numbers.searchsorted(stop_item)  # Including those of `drop_last`.
-        step.item_numbers = self._item_numbers[: len(step.rows)].tobytes()
-        step.item_checksums = self._checksums[: len(step.rows)].tobytes()
-        self._item_numbers, self._checksums = self._item_numbers[count:], self._checksums[count:]
+        if self._needs_checksums:
+            count = self._item_numbers.searchsorted(stop_item)  # Including those of `drop_last`.
+            step.item_numbers = self._item_numbers[: len(step.rows)].tobytes()
+            step.item_checksums = self._checksums[: len(step.rows)].tobytes()
+            self._item_numbers = self._item_numbers[count:]
+            self._checksums = self._checksums[count:]
         step.boundary = step.boundary._replace(item_number=stop_item)
         self.stop_item = stop_item
 

@@ -65,7 +65,7 @@ class Step:
         ids: A column per item.
         slots: The int64 slot of each item.
         is_even: Whether the ranks' item counts differ by at most one.
-        item_numbers, item_checksums: Their int64 values, if the pipeline reports to a step log.
+        item_numbers, item_checksums: Their int64 values, in a pipeline of an elastic job.
         summary, microbatch_offsets, fragment_indices: Set by `replace_items`.
     """
 

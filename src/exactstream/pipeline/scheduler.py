@@ -65,7 +65,9 @@ class Scheduler:
     ) -> None:
         self._settings = settings
         first_item = settings.first_item_number
-        recorder = None if first_item is None else ItemRecorder(first_item)
+        is_ownership, recorder = settings.split_ids is not None, None
+        if first_item is not None:
+            recorder = ItemRecorder(first_item, needs_checksums=is_ownership)
         self._progress = ProgressFilter(send_event, recorder)
         self.flush_progress = self._progress.flush_progress
         split_ids = settings.list_split_ids(state.split_count)
