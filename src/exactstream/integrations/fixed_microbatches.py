@@ -96,10 +96,13 @@ class MicrobatchReader:
 
     def read_microbatches(self) -> Microbatches:
         """Return this rank's next step, or an empty list at the end of the data."""
+        batch_size = self._loader.global_batch_size
+        batch = next(self._loader, None)
+        return [] if batch is None else self.divide_batch(batch, batch_size)
+
+    def divide_batch(self, batch: Batch, batch_size: int) -> Microbatches:
+        """Return at least as many microbatches as a step of `batch_size` sequences needs."""
         loader, size = self._loader, self._microbatch_size
-        batch_size = loader.global_batch_size
-        if (batch := next(loader, None)) is None:
-            return []
         self.previous_batch, self.batch = self.batch, batch
         self._update_dtypes(batch)
         if has_fragments(loader):

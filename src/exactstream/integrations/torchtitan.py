@@ -1,7 +1,7 @@
 """A data loader for torchtitan's `Trainer`."""
 
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -34,26 +34,13 @@ from exactstream.runtime.state_dict import create_state_dict
 _COLLATOR = PackedCollator(shift_labels=True, flatten=True)
 
 
-class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
-    """Feeds torchtitan from a packing `Loader`, whose state it stores in torchtitan's checkpoints.
-
-    The trainer builds one in every process from `config.dataloader`, and closes it. With the
-    default `training.num_tokens_per_train_step`, each optimizer step is one step of the loader.
-
-    Example:
-        config.dataloader = TorchtitanLoader.Config(create_loader=partial(Loader, index, ...))
-
-    Raises:
-        ConfigurationError: The loader's sequences do not fit the trainer's microbatches.
-    """
+class PackedDataLoader(BaseDataLoader):  # type: ignore[misc]
+    """Creates a packing `Loader` with `arguments`, and converts its sequences to microbatches."""
 
     @dataclass(kw_only=True, slots=True)
     class Config(BaseDataLoader.Config):  # type: ignore[misc]
-        """The value for `config.dataloader`."""
-
         create_loader: Callable[..., Loader]
-        """Passes its keyword arguments (`rank`, `world_size`, `replica_index` and
-        `replica_count`) to `Loader`."""
+        """Passes its keyword arguments to `Loader`."""
 
         repeat: bool = False
         """Set by torchtitan's validator. The loader's `epoch_count` decides when the data ends."""
@@ -67,62 +54,26 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
     def __init__(
         self,
         config: Config,
-        *,
-        dp_world_size: int,
-        dp_rank: int,
+        arguments: Mapping[str, Any],
         max_context_length: int,
-        num_tokens_per_microbatch: int,
-        **_: Any,
+        token_count: int,
     ) -> None:
         self.max_num_documents: int | None = config.max_num_documents
         self._max_context_length = max_context_length
         self._prediction_depth: int = config.num_mtp_layers
         self._collate = pin_results(_collate_sequences)
-        position = _gather_position(dp_rank, dp_world_size)
-        self.loader = config.create_loader(**position)
-        self._checkpoints = TorchtitanCheckpoints(self.loader)
+        self.loader = config.create_loader(**arguments)
         self._length = get_packing(self.loader).sequence_length
-        check_position(self.loader, position)
-        shape = self._choose_shape(num_tokens_per_microbatch)
-        self._reader = MicrobatchReader(self.loader, *shape, gathers_fields=dp_world_size > 1)
-        self._steps = TorchtitanSteps(self.loader, self._reader)
+        check_position(self.loader, {k: v for k, v in arguments.items() if k != "elastic"})
+        shape, has_peers = self._choose_shape(token_count), arguments.get("world_size", 1) > 1
+        self._reader = MicrobatchReader(self.loader, *shape, gathers_fields=has_peers)
 
     def __iter__(self) -> Iterator[TokenizedTrainingMicrobatch]:
         return self
 
-    def __next__(self) -> TokenizedTrainingMicrobatch:
-        self._resume_without_state()
-        if sequences := self._steps.pop_microbatch():
-            return self._create_microbatch(sequences)
-        self._checkpoints.save_final_model()
-        raise StopIteration
-
-    def state_dict(self) -> dict[str, Any]:
-        """Commit a loader checkpoint. The trainer calls this in every process.
-
-        Raises:
-            ConfigurationError: The trainer's step ended inside one of the loader's.
-        """
-        if unread_count := len(self._steps.microbatches):
-            raise ConfigurationError(
-                f"the trainer saves with {unread_count} microbatches of a step unread. Leave "
-                "training.num_tokens_per_train_step at -1, so that its steps are the loader's"
-            )
-        if self._checkpoints.state is None:  # A load asks only for the keys.
-            return create_state_dict(None)
-        return self.loader.state_dict(after_batch=self._reader.batch)
-
-    def load_state_dict(self, state_dict: dict[str, Any]) -> None:
-        """Call `Loader.load_state_dict`. The trainer does so in every process, at a resume."""
-        self._checkpoints.resume_loader(state_dict)
-
     def close(self) -> None:
         """Close the loader with the exception that is being handled, if there is one."""
         self.loader.__exit__(*sys.exc_info())
-
-    def _resume_without_state(self) -> None:
-        if self._checkpoints.state is None:  # The trainer has loaded no state.
-            self._checkpoints.resume_loader(None)
 
     def _choose_shape(self, token_count: int) -> tuple[int, int]:
         """Return the `microbatch_size` and `sample_length` of a `MicrobatchReader`."""
@@ -181,6 +132,74 @@ class TorchtitanLoader(BaseDataLoader):  # type: ignore[misc]
         padding.clamp_(max=self._length - 1)  # Only the zeros, which start a segment, matter.
 
 
+class TorchtitanLoader(PackedDataLoader):
+    """Feeds torchtitan from a packing `Loader`, whose state it stores in torchtitan's checkpoints.
+
+    The trainer builds one in every process from `config.dataloader`, and closes it. With the
+    default `training.num_tokens_per_train_step`, each optimizer step is one step of the loader.
+
+    Example:
+        config.dataloader = TorchtitanLoader.Config(create_loader=partial(Loader, index, ...))
+
+    Raises:
+        ConfigurationError: The loader's sequences do not fit the trainer's microbatches.
+    """
+
+    @dataclass(kw_only=True, slots=True)
+    class Config(PackedDataLoader.Config):
+        """The value for `config.dataloader`."""
+
+    def __init__(
+        self,
+        config: Config,
+        *,
+        dp_world_size: int,
+        dp_rank: int,
+        max_context_length: int,
+        num_tokens_per_microbatch: int,
+        **_: Any,
+    ) -> None:
+        position = gather_position(dp_rank)
+        if position["world_size"] != dp_world_size:
+            raise ConfigurationError(
+                f"the default process group must hold all {dp_world_size} data-parallel ranks, but "
+                f"has {position['world_size']}. Under torchft, use FaultTolerantLoader"
+            )
+        super().__init__(config, position, max_context_length, num_tokens_per_microbatch)
+        self._checkpoints = TorchtitanCheckpoints(self.loader)
+        self._steps = TorchtitanSteps(self.loader, self._reader)
+
+    def __next__(self) -> TokenizedTrainingMicrobatch:
+        self._resume_without_state()
+        if sequences := self._steps.pop_microbatch():
+            return self._create_microbatch(sequences)
+        self._checkpoints.save_final_model()
+        raise StopIteration
+
+    def state_dict(self) -> dict[str, Any]:
+        """Commit a loader checkpoint. The trainer calls this in every process.
+
+        Raises:
+            ConfigurationError: The trainer's step ended inside one of the loader's.
+        """
+        if unread_count := len(self._steps.microbatches):
+            raise ConfigurationError(
+                f"the trainer saves with {unread_count} microbatches of a step unread. Leave "
+                "training.num_tokens_per_train_step at -1, so that its steps are the loader's"
+            )
+        if self._checkpoints.state is None:  # A load asks only for the keys.
+            return create_state_dict(None)
+        return self.loader.state_dict(after_batch=self._reader.batch)
+
+    def load_state_dict(self, state_dict: dict[str, Any]) -> None:
+        """Call `Loader.load_state_dict`. The trainer does so in every process, at a resume."""
+        self._checkpoints.resume_loader(state_dict)
+
+    def _resume_without_state(self) -> None:
+        if self._checkpoints.state is None:  # The trainer has loaded no state.
+            self._checkpoints.resume_loader(None)
+
+
 def _load_model(manager: Any, step: int = -1, load: Any = BaseCheckpointManager.load) -> Any:
     """Connect a `TorchtitanLoader` to its checkpoint manager, which torchtitan does not pass."""
     source = getattr(manager, "states", {}).get(DATALOADER)
@@ -212,20 +231,16 @@ def _collate_sequences(sequences: list[PackedSequence]) -> dict[str, torch.Tenso
     return {name: tensor.flatten() for name, tensor in tensors.items()}
 
 
-def _gather_position(rank: int, world_size: int) -> MeshPosition:
-    """Number the processes that share a data-parallel rank, which is all that torchtitan passes."""
+def gather_position(rank: int) -> MeshPosition:
+    """Return the position in the default process group. torchtitan passes only the job's rank."""
     ranks, process_index = [rank], 0
     if distributed.is_initialized():
         ranks, process_index = ranks * distributed.get_world_size(), distributed.get_rank()
         distributed.all_gather_object(ranks, rank)
-    if set(ranks) != set(range(world_size)):
-        raise ConfigurationError(
-            f"the default process group must hold all {world_size} data-parallel ranks, but has "
-            f"{len(set(ranks))}. Replica groups that fail independently (torchft) are unsupported"
-        )
+    distinct_ranks = sorted(set(ranks))
     return MeshPosition(
-        rank=rank,
-        world_size=world_size,
+        rank=distinct_ranks.index(rank),
+        world_size=len(distinct_ranks),
         replica_index=ranks[:process_index].count(rank),
         replica_count=ranks.count(rank),
     )

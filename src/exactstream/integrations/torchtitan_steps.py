@@ -31,7 +31,7 @@ class TorchtitanSteps:
         """Wrap `trainer.train_step`. Raise `ConfigurationError` if it cannot take the fragments."""
         if self._trainer is not trainer:
             if has_fragments(self._loader):
-                _check_fragment_support(trainer)
+                check_fragment_support(trainer)
             self._trainer = trainer
             trainer.train_step = partial(self._train_step, trainer.train_step, resume_loader)
 
@@ -84,7 +84,7 @@ class TorchtitanSteps:
         return False
 
 
-def _check_fragment_support(trainer: Any) -> None:
+def check_fragment_support(trainer: Any) -> None:
     config = trainer.config
     for name, attention, _, _ in config.model.traverse(InnerAttention.Config):
         build_metadata = type(attention).build_attention_metadata

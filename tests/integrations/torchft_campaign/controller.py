@@ -36,7 +36,7 @@ def serve_lighthouse(campaign, port):
 class Controller:
     def __init__(self, campaign):
         self.campaign, self.generator = campaign, random.Random(campaign.seed)
-        self.events, self.counts = [], Counter()
+        self.events, self.counts, self._partial_line = [], Counter(), ""
         self.groups, self.start_times = [], [0.0] * campaign.replica_count
         self._resume_times, self._numbers, self._port = {}, count(), find_free_port()
         self._fault_time, self._commit_time = None, time.monotonic()
@@ -60,7 +60,8 @@ class Controller:
                 process.join()
 
     def _read_events(self, file, now):
-        for event in map(json.loads, file.readlines()):
+        *lines, self._partial_line = (self._partial_line + file.read()).split("\n")
+        for event in map(json.loads, lines):
             self.events.append(event)
             self.counts[event["kind"]] += 1
             if event["kind"] == "commit":
