@@ -50,14 +50,17 @@ def test_all_ranks_get_the_same_checkpoint_with_the_metadata_of_rank_0(arguments
 
 
 @pytest.mark.parametrize("oldest_fails", [False, True])
-def test_a_save_blocks_while_16_checkpoints_are_pending(arguments, oldest_fails):
+def test_a_save_blocks_while_64_checkpoints_are_pending(arguments, oldest_fails):
     def save_next_step(**options):
         next(loader)
         return save_progress(loader, **options)
 
-    with Loader(**arguments) as loader, ThreadPoolExecutor(1) as executor:
+    with (
+        Loader(**arguments | {"global_batch_size": 2}) as loader,
+        ThreadPoolExecutor(1) as executor,
+    ):
         futures = [save_next_step(commit_after=(dependency := Future()))]
-        futures += [save_next_step() for _ in range(15)]
+        futures += [save_next_step() for _ in range(63)]
         blocked_call = executor.submit(save_next_step)
         try:
             with pytest.raises(TimeoutError):
@@ -66,7 +69,7 @@ def test_a_save_blocks_while_16_checkpoints_are_pending(arguments, oldest_fails)
             dependency.set_exception(OSError()) if oldest_fails else dependency.set_result(None)
         futures.append(blocked_call.result())
     assert isinstance(futures[0].exception(), CheckpointError) == oldest_fails
-    assert [future.result().step for future in futures[1:]] == list(range(2, 18))
+    assert [future.result().step for future in futures[1:]] == list(range(2, 66))
 
 
 def test_after_batch_excludes_the_batches_read_ahead(arguments):

@@ -141,8 +141,8 @@ MUTATIONS = [
     Mutation(
         "forget_bad_rows_of_failed_commit",
         "checkpoint/run_log.py",
-        "writer.uncommitted_chunks += chunks",
-        "writer.uncommitted_chunks = chunks",
+        "self._uncommitted_chunks + first.chunks",
+        "first.chunks",
         _SIMULATION_TEST,
         "the listed bad rows",
     ),

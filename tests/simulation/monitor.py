@@ -473,7 +473,11 @@ class Monitor:
             run = creator.host.run
             check_condition(run is self._owner, "promise 9: a superseded run appended a record")
             if isinstance(record, CommitRecord):
-                self._apply_commit(record.latest, run)
+                for entry in record.list_entries():
+                    self._apply_commit(entry, run)
+                self._simulation.statistics["commits of several checkpoints"] += bool(
+                    record.earlier
+                )
             else:
                 root_id = self._root_ids[self.latest_ids[-1]]
                 related_ids = [k for k in self.list_retained_ids() if self._root_ids[k] == root_id]

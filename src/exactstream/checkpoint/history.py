@@ -42,8 +42,7 @@ class CheckpointHistory(RetainedCheckpoints):
 
     def apply_record(self, record: LogRecord) -> None:
         super().apply_record(record)
-        if record.latest:
-            self.entries[record.latest.checkpoint_id] = record.latest
+        self.entries.update((entry.checkpoint_id, entry) for entry in record.list_entries())
         if isinstance(record, ExpiryRecord):
             self.expired_ids.update(record.expired_ids)
 
@@ -61,18 +60,18 @@ def read_entry(store: Store, last: LogRecord | None, checkpoint_id: str) -> Chec
     """Return a checkpoint as of `last`. Raise `CheckpointError` if it is unknown or expired."""
     if not isinstance(checkpoint_id, str):
         raise ConfigurationError(f"checkpoint_id must be a string, got {type(checkpoint_id)}")
-    if last and _is_latest_in(last, checkpoint_id) and last.latest:
-        return last.latest
+    if last and (entry := last.find_entry(checkpoint_id)):
+        return entry
     commit_number = _find_commit_number(store, last, checkpoint_id)
     if last and commit_number and last.snapshot_number < commit_number:  # It has not expired.
         # Later commits, of which a busy run has many, do not change its entry.
         takeovers = iterate_takeovers(store, last, commit_number)
-        record = next((r for r in takeovers if _is_latest_in(r, checkpoint_id)), None)
-        if entry := (record or read_record(store, commit_number)).latest:
+        record = next((r for r in takeovers if r.find_entry(checkpoint_id)), None)
+        if entry := (record or read_record(store, commit_number)).find_entry(checkpoint_id):
             return entry
     if entry := read_retained(store, last, commit_number or 1).retained.get(checkpoint_id):
         return entry
-    if commit_number or any(_is_latest_in(r, checkpoint_id) for r in read_records(store)):
+    if commit_number or any(r.find_entry(checkpoint_id) for r in read_records(store)):
         raise CheckpointError(
             f"checkpoint {checkpoint_id!r} in {store.location} was deleted because of "
             "retained_checkpoint_count"
@@ -85,18 +84,14 @@ def read_parent(store: Store, last: LogRecord, entry: CheckpointEntry) -> Checkp
     if entry.parent_id is None:
         return None
     if number := _find_commit_number(store, last, entry.parent_id):
-        return read_record(store, number).latest
+        return read_record(store, number).find_entry(entry.parent_id)
     return CheckpointHistory(read_records(store)).entries[entry.parent_id]
-
-
-def _is_latest_in(record: LogRecord, checkpoint_id: str) -> bool:
-    return record.latest is not None and record.latest.checkpoint_id == checkpoint_id
 
 
 def _find_commit_number(store: Store, last: LogRecord | None, checkpoint_id: str) -> int | None:
     """Return the commit record's number, if the ID is of format 2 and of this location."""
     number = (parse_record_number(checkpoint_id) or 0) + 1
-    if last and number <= last.number and _is_latest_in(read_record(store, number), checkpoint_id):
+    if last and number <= last.number and read_record(store, number).find_entry(checkpoint_id):
         return number
     return None
 

@@ -67,16 +67,17 @@ class RecordWriter:
     def has_written_hint(self) -> bool:
         return self._hint_number > 0
 
-    def append_commit(self, entry: CheckpointEntry) -> None:
+    def append_commit(self, entries: list[CheckpointEntry]) -> None:
         last = self.last
         self.append_record(
             CommitRecord(
                 last.number + 1,
                 last.writer_id,
                 time.time(),
-                entry,
+                entries[-1],
                 last.snapshot_number,
                 last.exclusions,
+                earlier=entries[:-1],
             )
         )
 
@@ -162,7 +163,7 @@ class RecordWriter:
         needs_listing, self.may_have_unused_manifests = self.may_have_unused_manifests, True
         if expired := select_expired(self._retained.list_retained(), retained_count):
             ids = dict.fromkeys(entry.checkpoint_id for entry in expired)
-            numbers = [n for key, n in self._retained.record_numbers.items() if key not in ids]
+            numbers = {key: n for key, n in self._retained.record_numbers.items() if key not in ids}
             self.append_record(
                 ExpiryRecord(
                     commit.number + 1,
@@ -172,7 +173,8 @@ class RecordWriter:
                     snapshot_number=commit.number + 1,
                     exclusions=commit.exclusions,
                     expired_ids=list(ids),
-                    retained_numbers=numbers,
+                    retained_numbers=list(numbers.values()),
+                    retained_ids=list(numbers),
                 )
             )
         names = {entry.manifest.name for entry in expired}

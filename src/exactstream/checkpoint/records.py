@@ -148,6 +148,13 @@ class _Record(Struct, frozen=True):
     snapshot_number: int = 0  # The last `ExpiryRecord` with `retained_numbers`, up to this record.
     exclusions: ObjectReference | None = None  # Those of all runs so far.
 
+    def list_entries(self) -> list[CheckpointEntry]:
+        """Return the checkpoints that it holds, in commit order."""
+        return [self.latest] if self.latest else []
+
+    def find_entry(self, checkpoint_id: str) -> CheckpointEntry | None:
+        return next((e for e in self.list_entries() if e.checkpoint_id == checkpoint_id), None)
+
 
 class GroupOrigin(Struct, frozen=True):
     """Where a group of an elastic launch has joined. The record's `writer_id` names the launch."""
@@ -184,7 +191,12 @@ class StartRecord(_Record, frozen=True, tag="start"):
 
 
 class CommitRecord(_Record, frozen=True, tag="commit"):
-    """`latest` was saved."""
+    """`earlier` and then `latest` were saved."""
+
+    earlier: list[CheckpointEntry] = []
+
+    def list_entries(self) -> list[CheckpointEntry]:
+        return [*self.earlier, *super().list_entries()]
 
 
 class RollbackRecord(_Record, frozen=True, tag="rollback"):
@@ -205,8 +217,9 @@ class ExpiryRecord(_Record, frozen=True, tag="expiry"):
     """Retention removed checkpoints. The record is also a snapshot of those that remain."""
 
     expired_ids: list[str] = []
-    # Per remaining checkpoint in commit order, a record that has it as `latest`. Empty in format 1.
+    # Per remaining checkpoint in commit order, a record that has it. Empty in format 1.
     retained_numbers: list[int] = []
+    retained_ids: list[str] = []  # Their IDs. Before format 5, each is its record's `latest`.
 
 
 class ForkRecord(_Record, frozen=True, tag="fork"):

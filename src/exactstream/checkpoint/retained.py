@@ -1,6 +1,7 @@
 """The checkpoints that retention has not deleted."""
 
 from collections.abc import Iterable
+from itertools import zip_longest
 
 from exactstream.checkpoint.log import read_last_record, read_record, read_records
 from exactstream.checkpoint.manifest import Manifest, read_manifest
@@ -22,13 +23,16 @@ class RetainedCheckpoints:
 
     def apply_record(self, record: LogRecord) -> None:
         self.last_record = record
-        if record.latest:
-            self.retained[record.latest.checkpoint_id] = record.latest
-            self.record_numbers[record.latest.checkpoint_id] = record.number
+        for entry in record.list_entries():
+            self.add_entry(entry, record.number)
         if isinstance(record, ExpiryRecord):
             for checkpoint_id in record.expired_ids:
                 self.retained.pop(checkpoint_id, None)
                 self.record_numbers.pop(checkpoint_id, None)
+
+    def add_entry(self, entry: CheckpointEntry, record_number: int) -> None:
+        self.retained[entry.checkpoint_id] = entry
+        self.record_numbers[entry.checkpoint_id] = record_number
 
     def list_retained(self) -> list[CheckpointEntry]:
         return list(self.retained.values())
@@ -45,6 +49,7 @@ def read_retained(
     if last is None:
         return RetainedCheckpoints([])
     numbers: list[int] = []
+    ids: list[str] = []
     if last.snapshot_number >= first_number:
         is_snapshot = last.snapshot_number == last.number
         snapshot = last if is_snapshot else read_record(store, last.snapshot_number)
@@ -53,9 +58,18 @@ def read_retained(
                 f"record {snapshot.number} of {store.location} is not the expiry record that "
                 f"record {last.number} names"
             )
-        numbers, first_number = snapshot.retained_numbers, snapshot.number + 1
-    records = read_records(store, [*numbers, *range(first_number, last.number)])
-    return RetainedCheckpoints([*records, last])
+        numbers, ids = snapshot.retained_numbers, snapshot.retained_ids
+        first_number = snapshot.number + 1
+    later_numbers = range(first_number, last.number)
+    records = {r.number: r for r in read_records(store, sorted({*numbers, *later_numbers}))}
+    retained = RetainedCheckpoints([])
+    for number, checkpoint_id in zip_longest(numbers, ids):
+        record = records[number]
+        if entry := record.find_entry(checkpoint_id) if checkpoint_id else record.latest:
+            retained.add_entry(entry, number)
+    for record in (*map(records.__getitem__, later_numbers), last):
+        retained.apply_record(record)
+    return retained
 
 
 def find_manifest(store: Store, entry: CheckpointEntry) -> Manifest | None:

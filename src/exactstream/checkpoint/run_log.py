@@ -4,11 +4,9 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 
-from msgspec.structs import replace
-
 from exactstream.checkpoint.bad_row_check import SegmentSummary
 from exactstream.checkpoint.bad_rows import BadRowChunk
-from exactstream.checkpoint.checkpoint_writer import CheckpointWriter
+from exactstream.checkpoint.checkpoint_writer import CheckpointRequest, CheckpointWriter
 from exactstream.checkpoint.corpora import CorpusFiles, write_file_tables
 from exactstream.checkpoint.encoding import encode_object
 from exactstream.checkpoint.exclusions import write_exclusions
@@ -38,7 +36,7 @@ from exactstream.checkpoint.resumption import ResumePoint
 from exactstream.checkpoint.rollback_guard import check_rollback_holds
 from exactstream.checkpoint.skip_replay import ReplayResult
 from exactstream.checkpoint.takedowns import write_takedown_objects
-from exactstream.errors import DamagedCheckpointError
+from exactstream.errors import CheckpointOutcomeUnknownError, DamagedCheckpointError
 from exactstream.order.state import JobSettings, JobState
 from exactstream.storage import Store, check_conditional_create
 
@@ -177,8 +175,8 @@ class RunLog(LogUser):
         super().__init__(store, run)
         self.run_number = 0
         self._writer: CheckpointWriter | None = None
+        self._uncommitted_chunks: list[BadRowChunk] = []
         self._predecessor: LogRecord | None = None
-        self._logged_chunks: list[BadRowChunk] = []  # From the checkpoint to `requested_step`.
         self._refused_log: RunLog | None = None  # The loader's first, while none has started.
 
     def set_predecessor(self, previous: "RunLog") -> None:
@@ -221,9 +219,13 @@ class RunLog(LogUser):
             point = self._load_resume_point(is_starting=True)
         self.run_number = record.number
         self._writer = CheckpointWriter(
-            self.store, record, self._run.world_size, self._reader.changes, self._segment_summary
+            self.store,
+            self._reader,
+            record,
+            self._run.world_size,
+            self._reader.changes,
+            self._segment_summary,
         )
-        self._writer.uncommitted_chunks += self._logged_chunks
         return point
 
     def finish_replay(self, result: ReplayResult) -> ResumePoint:
@@ -236,24 +238,23 @@ class RunLog(LogUser):
         return resumption.create_point()
 
     def commit_checkpoint(
-        self,
-        state: JobState,
-        metadata_json: str,
-        chunks: list[BadRowChunk],
-        lineage_id: str | None = None,
-        item_number: int = 0,
+        self, state: JobState, metadata_json: str, chunks: list[BadRowChunk]
     ) -> CheckpointEntry:
-        """Save a checkpoint. If this fails, `chunks` become part of the next one."""
-        writer = self._get_writer()
-        writer.uncommitted_chunks += chunks
-        writer.prepare_commit(state)
-        self.write_file_tables()
-        state = replace(state, exclusions=self._reader.exclusions)
-        skips = self._reader.list_checkpoint_skips(state)
-        parent = writer.records.last.latest
-        return writer.commit_checkpoint(
-            state, metadata_json, skips, parent, lineage_id, item_number
-        )
+        return self.commit_checkpoints([CheckpointRequest(state, metadata_json, chunks)])[0]
+
+    def commit_checkpoints(self, requests: list[CheckpointRequest]) -> list[CheckpointEntry]:
+        """Save all or none. If this fails, their bad rows become part of the next checkpoint."""
+        writer, first = self._get_writer(), requests[0]
+        requests = [first._replace(chunks=self._uncommitted_chunks + first.chunks), *requests[1:]]
+        self._uncommitted_chunks = []
+        try:
+            writer.prepare_commit()
+            self.write_file_tables()
+            return writer.commit_checkpoints(requests, writer.records.last.latest)
+        except Exception as error:
+            if not isinstance(error, CheckpointOutcomeUnknownError):
+                self._uncommitted_chunks = [c for request in requests for c in request.chunks]
+            raise
 
     def maintain_location(self) -> None:
         """Update the log's hint and delete the checkpoints beyond the retention."""
@@ -272,7 +273,7 @@ class RunLog(LogUser):
         if requested := self._run.requested_step:
             if start := self._reader.first_unused_start:  # Those runs have delivered no step.
                 last = read_record(self.store, start.number - 1) if start.number > 1 else None
-            point, self._logged_chunks = advance_point(self.store, last, point, requested)
+            point, self._uncommitted_chunks = advance_point(self.store, last, point, requested)
         return point
 
     def _check_state_is_final(self, entry: CheckpointEntry) -> None:

@@ -59,8 +59,9 @@ def _iterate_checkpoints(
         while number < last.number and not (target and target.checkpoint_id == entry.checkpoint_id):
             if isinstance(record := read_record(store, number := number + 1), TakeoverRecord):
                 break
-            child = record.latest if isinstance(record, CommitRecord) else None
-            if child and child.parent_id == entry.checkpoint_id:
-                yield (entry := child)
+            for child in record.list_entries() if isinstance(record, CommitRecord) else ():
+                is_reached = target and target.checkpoint_id == entry.checkpoint_id
+                if child.parent_id == entry.checkpoint_id and not is_reached:
+                    yield (entry := child)
         if target and target.checkpoint_id != entry.checkpoint_id:
             return

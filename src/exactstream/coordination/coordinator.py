@@ -156,7 +156,7 @@ class Coordinator:
     @property
     def _is_committing(self) -> bool:
         has_deferred = self._log_waits and self._log_waits.checkpoints
-        return bool(has_deferred or (self._writer and self._writer.unfinished_commit_count))
+        return bool(has_deferred or (self._writer and self._writer.commits.unfinished_count))
 
     def receive_frame(self, connection: Connection, frame: bytes, now: float) -> bool:
         """Process one frame, and return whether the peer must send another `Join`.

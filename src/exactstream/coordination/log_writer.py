@@ -4,19 +4,18 @@ import logging
 from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
-from typing import Any
 
+from exactstream.checkpoint.checkpoint_writer import CheckpointRequest
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.checkpoint.run_log import RunLog
 from exactstream.checkpoint.run_samples import write_run_samples
 from exactstream.checkpoint.status import RunStatus, write_run_status
 from exactstream.coordination.collector import CheckpointCollector, MergedCheckpoint
+from exactstream.coordination.commit_queue import CommitQueue
+from exactstream.coordination.commit_queue import SubmitTask as SubmitTask
 from exactstream.coordination.messages import CheckpointKey
 from exactstream.errors import CheckpointLocationLostError, RunSupersededError
 from exactstream.order.state import Samples
-
-# Runs blocking functions one at a time, in order. Each callback runs later, in the caller's thread.
-SubmitTask = Callable[[Callable[[], Any], Callable[[Future[Any]], None]], None]
 
 logger = logging.getLogger(__name__)
 
@@ -36,7 +35,6 @@ class LogWriter:
         abort_run: Callable[[BaseException], None],
     ) -> None:
         self.run_log = run_log
-        self.unfinished_commit_count = 0
         self.unfinished_status_count = 0  # Status writes and fence checks.
         self.stored_status_time = 0.0
         self._submit_task = submit_task
@@ -44,9 +42,14 @@ class LogWriter:
         self._abort_run = abort_run
         self._fence_handlers: list[Callable[[bool], None]] = []
         self._samples: Samples = {}  # The last argument of `write_samples`.
+        self.commits = CommitQueue(  # A coordinator process receives the log's methods later.
+            lambda requests: run_log.commit_checkpoints(requests),
+            submit_task,
+            self._maintain_location,
+        )
 
     def start_maintenance(self) -> None:
-        self._submit_task(self.run_log.maintain_location, self._finish_maintenance)
+        self._maintain_location()
         self._submit_maintenance(self.run_log.write_file_tables, self._finish_maintenance)
         self._submit_maintenance(self.run_log.delete_row_caches, self._finish_maintenance)
 
@@ -57,11 +60,9 @@ class LogWriter:
         position: tuple[str | None, int],
     ) -> None:
         """`position` has the checkpoint's lineage ID and item number."""
-        arguments = (merged.state, merged.metadata_json, merged.bad_row_chunks, *position)
-        self.unfinished_commit_count += 1
-        task = partial(self.run_log.commit_checkpoint, *arguments)
-        self._submit_task(task, partial(self._finish_commit, collector, merged.key))
-        self._submit_task(self.run_log.maintain_location, self._finish_maintenance)
+        state, metadata_json, chunks = merged.state, merged.metadata_json, merged.bad_row_chunks
+        request = CheckpointRequest(state, metadata_json, chunks, *position)
+        self.commits.add_checkpoint(merged.key, request, partial(self._finish_commit, collector))
 
     def write_status(self, status: RunStatus) -> None:
         self.unfinished_status_count += 1
@@ -79,7 +80,7 @@ class LogWriter:
     def check_fence(self, handle_result: Callable[[bool], None] = lambda _: None) -> None:
         """Pass whether the run can still commit to `handle_result`.
 
-        The check waits behind all queued commits, so the first of them to succeed answers instead.
+        The check waits behind the submitted commits, so one that succeeds answers instead.
         """
         self._fence_handlers.append(handle_result)
         self.unfinished_status_count += 1
@@ -103,15 +104,20 @@ class LogWriter:
             handle_result(can_commit)
 
     def _finish_commit(
-        self, collector: CheckpointCollector, key: CheckpointKey, future: Future[CheckpointEntry]
+        self,
+        collector: CheckpointCollector,
+        key: CheckpointKey,
+        result: CheckpointEntry | BaseException,
     ) -> None:
-        self.unfinished_commit_count -= 1
-        if (error := future.exception()) is None:
+        if isinstance(result, CheckpointEntry):
             self._call_fence_handlers(True)
-        if isinstance(error, RunSupersededError | CheckpointLocationLostError):
-            self._abort_run(error)
+        if isinstance(result, RunSupersededError | CheckpointLocationLostError):
+            self._abort_run(result)
         else:
-            collector.report_commit(key, error or future.result())
+            collector.report_commit(key, result)
+
+    def _maintain_location(self) -> None:
+        self._submit_task(self.run_log.maintain_location, self._finish_maintenance)
 
     def _finish_maintenance(self, future: Future[None]) -> None:
         error = future.exception()

@@ -13,9 +13,10 @@ from typing import Any
 from msgspec.structs import replace
 
 from exactstream.checkpoint.bad_rows import encode_bad_rows
+from exactstream.checkpoint.checkpoint_writer import CheckpointRequest
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.checkpoint.run_samples import write_run_samples
-from exactstream.coordination.log_writer import SubmitTask
+from exactstream.coordination.commit_queue import CommitQueue, SubmitTask
 from exactstream.coordination.messages import (
     CheckpointKey,
     CheckpointOutcome,
@@ -25,7 +26,7 @@ from exactstream.coordination.messages import (
 )
 from exactstream.coordination.quorum import CheckpointQuorum, PendingCheckpoint
 from exactstream.elastic.audit import GroupAuditor
-from exactstream.elastic.group_log import GroupLog, LoggedCheckpoint
+from exactstream.elastic.group_log import GroupLog
 from exactstream.elastic.messages import NextBlocks
 from exactstream.errors import (
     CheckpointLocationLostError,
@@ -102,7 +103,8 @@ class GroupCheckpoints(CheckpointQuorum):
         self._state: tuple[CheckpointKey, JobState] | None = None  # Of the next commit.
         self._audited_key: CheckpointKey | None = None
         self._last_item: int | None = None  # That of the last commit, whatever its outcome.
-        self._commit_count = 0  # Those without an outcome.
+        commit_checkpoints = partial(group_log.commit_checkpoints, run_number)
+        self._commits = CommitQueue(commit_checkpoints, submit_task, self._maintain_location)
         self._timer_time = -math.inf
         self._has_ended = False
         self._unsampled_names = group_log.unsampled_names
@@ -112,7 +114,7 @@ class GroupCheckpoints(CheckpointQuorum):
 
     @property
     def is_idle(self) -> bool:
-        return not (self._pending or self._commit_count)
+        return not (self._pending or self._commits.unfinished_count)
 
     @property
     def are_samples_stored(self) -> bool:
@@ -151,6 +153,7 @@ class GroupCheckpoints(CheckpointQuorum):
         if not self._has_ended:
             with suppress(TooManyBadRowsError):
                 self._commit_checkpoints()
+            self._commits.submit_checkpoints()  # Before the next group's start record.
         self._has_ended = True
         for key in sorted(self._pending):
             self._refuse_checkpoint(key, END_REASON)
@@ -208,19 +211,16 @@ class GroupCheckpoints(CheckpointQuorum):
             resume_blocks=self._next_blocks.copy_blocks(),
             listed_error_types=tuple(self._auditor.listed_error_types),
         )
-        checkpoint = LoggedCheckpoint(
-            state, item_number, report.metadata_json, start_item, encode_bad_rows(rows)
+        chunks = encode_bad_rows(rows)
+        request = CheckpointRequest(
+            state, report.metadata_json, chunks, log.lineage_id, item_number, start_item
         )
-        self._commit_count += 1
-        task = partial(self._group_log.commit_checkpoint, self._run_number, checkpoint)
-        self._submit_task(task, partial(self._finish_commit, key))
-        self._maintain_location()
+        self._commits.add_checkpoint(key, request, self._finish_commit)
 
-    def _finish_commit(self, key: CheckpointKey, future: Future[CheckpointEntry]) -> None:
-        self._commit_count -= 1
-        if isinstance(error := future.exception(), _FENCE_ERRORS):
-            self._end_group(error)
-        self.report_commit(key, error or future.result())
+    def _finish_commit(self, key: CheckpointKey, result: CheckpointEntry | BaseException) -> None:
+        if isinstance(result, _FENCE_ERRORS):
+            self._end_group(result)
+        self.report_commit(key, result)
 
     def _maintain_location(self) -> None:
         task = partial(self._group_log.maintain_location, self._run_number)

@@ -8,8 +8,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from exactstream.checkpoint.bad_row_check import check_segment_names
-from exactstream.checkpoint.bad_rows import BadRowChunk, encode_bad_rows, iterate_segments
-from exactstream.checkpoint.checkpoint_writer import CheckpointWriter
+from exactstream.checkpoint.bad_rows import encode_bad_rows, iterate_segments
+from exactstream.checkpoint.checkpoint_writer import CheckpointRequest, CheckpointWriter
 from exactstream.checkpoint.history import read_parent
 from exactstream.checkpoint.lineage_store import LineageStore
 from exactstream.checkpoint.log import (
@@ -41,23 +41,13 @@ from exactstream.errors import (
     RunSupersededError,
 )
 from exactstream.order.batch_sizes import apply_targets, apply_world_size, splice_batch_sizes
-from exactstream.order.state import JobSettings, JobState
+from exactstream.order.state import BadRow, JobSettings, JobState
 from exactstream.storage import Store
 
 
 class GroupRecord(NamedTuple):
     run_number: int
     is_continuation: bool  # Whether the previous run is also this coordinator's.
-
-
-class LoggedCheckpoint(NamedTuple):
-    """`chunks` has the bad rows from `chunk_start_item` to `item_number`."""
-
-    state: JobState
-    item_number: int
-    metadata_json: str
-    chunk_start_item: int
-    chunks: list[BadRowChunk]
 
 
 def _find_first_step(entry: CheckpointEntry | None) -> int:
@@ -170,35 +160,37 @@ class GroupLog(LogUser):
         self._launch_run_number, self._requested_id = self._launch_run_number or record.number, None
         self._advance_to_record(record)
         self._run_number = record.number
-        self._writer = CheckpointWriter(self.store, record, world_size, [], self._segment_summary)
+        self._writer = CheckpointWriter(
+            self.store, self._reader, record, world_size, [], self._segment_summary
+        )
         return GroupRecord(record.number, is_continuation)
 
     def read_state(self, item_number: int, step: int) -> JobState:
         """Return `StepLog.create_state` for a position that is no longer in memory."""
         return self._lineage.read_log(item_number=item_number).create_state(item_number, step)
 
-    def commit_checkpoint(self, run_number: int, checkpoint: LoggedCheckpoint) -> CheckpointEntry:
-        """Save a checkpoint of the group `run_number`, with all bad rows since its parent."""
-        state, item_number = checkpoint.state, checkpoint.item_number
+    def commit_checkpoints(
+        self, run_number: int, requests: list[CheckpointRequest]
+    ) -> list[CheckpointEntry]:
+        """Save checkpoints of the group `run_number`, with all bad rows since their parents."""
         with self._use_writer(run_number) as writer:
-            writer.prepare_commit(state)
+            writer.prepare_commit()
             self.write_file_tables()
-            parent = writer.records.last.latest
+            parent = (last := writer.records.last).latest
             if not (parent and parent.run_number == run_number):
                 parent = self._prepare_first_commit(writer)
-            writer.uncommitted_chunks = self._list_chunks(writer, parent, checkpoint)
-            self._listed_error_types.update(state.listed_error_types or ())
-            state = replace(
-                state,
-                exclusions=self._reader.exclusions,
-                listed_error_types=tuple(sorted(self._listed_error_types)),
-            )
-            skips, lineage_id = self._reader.list_checkpoint_skips(state), self._lineage_id
-            entry = writer.commit_checkpoint(
-                state, checkpoint.metadata_json, skips, parent, lineage_id, item_number
-            )
+            start_item, completed = self._get_item(parent), list[CheckpointRequest]()
+            for request in requests:
+                child = None if completed else self._find_child(last, parent)
+                rows = self._read_bad_rows(start_item, request.chunk_start_item, child)
+                self._listed_error_types.update(request.state.listed_error_types or ())
+                error_types = tuple(sorted(self._listed_error_types))
+                state = replace(request.state, listed_error_types=error_types)
+                chunks, start_item = encode_bad_rows(rows) + request.chunks, request.item_number
+                completed.append(request._replace(state=state, chunks=chunks))
+            entries = writer.commit_checkpoints(completed, parent)
         self.unsampled_names = ()
-        return entry
+        return entries
 
     def maintain_location(self, run_number: int) -> None:
         """Update the log's hint and delete the checkpoints beyond the retention."""
@@ -414,24 +406,26 @@ class GroupLog(LogUser):
         writer.changes = changes
         return parent
 
-    def _list_chunks(
-        self, writer: CheckpointWriter, parent: CheckpointEntry | None, checkpoint: LoggedCheckpoint
-    ) -> list[BadRowChunk]:
-        """Add the bad rows between `parent` and `chunk_start_item`, which never precedes it."""
-        start_item, stop_item = self._get_item(parent), checkpoint.chunk_start_item
-        if start_item == stop_item:
-            return checkpoint.chunks
-        child, entry = None, writer.records.last.latest
+    def _find_child(
+        self, last: LogRecord, parent: CheckpointEntry | None
+    ) -> CheckpointEntry | None:
+        """Return the checkpoint after `parent` that a rewind has abandoned."""
+        child, entry = None, last.latest
         while entry and entry.checkpoint_id != (parent and parent.checkpoint_id):
-            child, entry = entry, read_parent(self.store, writer.records.last, entry)
+            child, entry = entry, read_parent(self.store, last, entry)
+        return child
+
+    def _read_bad_rows(
+        self, start_item: int, stop_item: int, child: CheckpointEntry | None
+    ) -> list[BadRow]:
+        """`child` lists those from `start_item` on, which the step log may no longer have."""
+        if start_item == stop_item:
+            return []
         if child is None:
-            rows = self._lineage.read_bad_rows(start_item, stop_item)
-        else:  # After a rewind, the step log may no longer reach back to `parent`.
-            rows = list(iterate_segments(self.store, [child]))
-            other_rows = self._lineage.read_bad_rows(*sorted((child.item_number, stop_item)))
-            if stop_item >= child.item_number:
-                rows += other_rows
-            else:
-                later_keys = {(row.source, row.epoch, row.row_id) for row in other_rows}
-                rows = [r for r in rows if (r.source, r.epoch, r.row_id) not in later_keys]
-        return encode_bad_rows(rows) + checkpoint.chunks
+            return self._lineage.read_bad_rows(start_item, stop_item)
+        rows = list(iterate_segments(self.store, [child]))
+        other_rows = self._lineage.read_bad_rows(*sorted((child.item_number, stop_item)))
+        if stop_item >= child.item_number:
+            return rows + other_rows
+        later_keys = {(row.source, row.epoch, row.row_id) for row in other_rows}
+        return [row for row in rows if (row.source, row.epoch, row.row_id) not in later_keys]

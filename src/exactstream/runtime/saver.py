@@ -26,7 +26,7 @@ from exactstream.pipeline.step_queue import ResumeBlocks
 from exactstream.threads import DaemonThreadPool, disable_wakeup_preemption
 
 _MAX_CONSECUTIVE_FAILURES = 3
-_MAX_PENDING_COUNT = 16  # The most commits that can precede the checkpoint of a preemption.
+_MAX_PENDING_COUNT = 64  # Two commits save them all, before the checkpoint of a preemption.
 _RESUME_BLOCKS_COUNT = 32  # A pipeline sends up to 12 ahead of the consumer.
 
 logger = logging.getLogger(__name__)

@@ -221,7 +221,9 @@ class Monitor:
         if isinstance(record, StartRecord):
             self._apply_start(record, creator.launch)
         elif isinstance(record, CommitRecord):
-            latest_id = self._apply_commit(record.latest)
+            for entry in record.list_entries():
+                latest_id = self._apply_commit(entry)
+            self._simulation.statistics["commits of several checkpoints"] += bool(record.earlier)
         elif isinstance(record, ExpiryRecord):
             is_current = self._run_number and self._starts[self._run_number][0] is creator.launch
             check_condition(is_current, "promise 9: a superseded launch expired a checkpoint")
@@ -286,7 +288,7 @@ class Monitor:
         state = model.order.compute_state(model)
         check_equal((entry.step, entry.epoch), state[1:], "promise 2: a checkpoint's (step, epoch)")
         check_manifest(read_manifest(self, entry).state, state.model)
-        lineage = CheckpointHistory(read_records(self)).list_lineage()
+        lineage = CheckpointHistory(read_records(self)).list_lineage(entry)
         listed = [(r.source, r.epoch, r.row_id) for r in iterate_segments(self, lineage)]
         check_equal(sorted(listed), state.list_bad_rows(), "promises 3 and 8: the listed bad rows")
         check_equal(entry.bad_row_count, len(listed), "promise 3: bad_row_count")

@@ -78,7 +78,7 @@ class _RunHistory:
     def __init__(self, records: Sequence[LogRecord]) -> None:
         self._starts = {r.number: r for r in records if isinstance(r, StartRecord)}
         self._rollbacks = [r for r in reversed(records) if isinstance(r, RollbackRecord)]
-        entries = (record.latest for record in records if record.latest)
+        entries = (entry for record in records for entry in record.list_entries())
         self._saving_run_numbers = {entry.checkpoint_id: entry.run_number for entry in entries}
         self._runs_by_number: dict[int, LoggedRun] = {}
         self._recent_runs: list[LoggedRun] = []  # The most recent last.
