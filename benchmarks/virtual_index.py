@@ -11,8 +11,9 @@ import zstandard
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest, xxh3_128_hexdigest
 
-from exactstream.index import Index, layout, open_index, pages, publish
-from exactstream.index.reader import read_root
+from exactstream.index import Index, layout, open_index, pages
+from exactstream.index.building import publish
+from exactstream.index.reading.reader import read_root
 from exactstream.index.shuffled.blocks import compute_block_seed
 from exactstream.index.shuffled.groups import GROUP_FILE_COUNT
 from exactstream.order.shuffle import compute_offsets

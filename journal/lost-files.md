@@ -9,7 +9,7 @@ delivered.
 **Cause.** A build concluded "unrelated" when a sample had no match. No threshold repairs that, and keys of every row
 would still miss rewritten text.
 
-**Fix.** A build assumes a move from every lost file to every file with new rows (`index/lost_files.py`). Subsets,
+**Fix.** A build assumes a move from every lost file to every file with new rows (`index/history/lost_files.py`). Subsets,
 exclusions and takedowns follow it like a found move. A file is not lost while a file that is not lost has all its rows.
 `confirm_deletions` removes only assumed moves. Its key hashes the lost files and the number of earlier confirmations.
 A fingerprint would not do: a refused build has none, and a confirming build keeps its fingerprint, so the same

@@ -9,7 +9,7 @@ that index was rebuilt later. An inherited takedown erased another row of a file
 taken for equal rows.
 
 **Fix.** A build records a hash of the imported table, and merges both histories when it changes
-(`index/history_merge.py`). Files that only one history has count as new to the other. Each file records its digest
+(`index/history/history_merge.py`). Files that only one history has count as new to the other. Each file records its digest
 before each append. If one file ID has different rows or subset values, the build is refused before it inherits a
 takedown.
 

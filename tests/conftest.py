@@ -86,5 +86,5 @@ def is_copy_shuffled(request, monkeypatch):
     """If false, a build publishes its sidecars, as when most of a corpus is read in place."""
     if not request.param:
         monkeypatch.setattr("exactstream.index.build.is_copy_certain", lambda *_: False)
-        monkeypatch.setattr("exactstream.index.builder.needs_copy", lambda *_: False)
+        monkeypatch.setattr("exactstream.index.building.builder.needs_copy", lambda *_: False)
     return request.param

@@ -35,7 +35,7 @@ from benchmarks.corpus_lifecycle.phases import PhaseRunner, PhaseUsage
 from benchmarks.harness.checks import check_answer
 from exactstream.errors import DataError
 from exactstream.index import open_index
-from exactstream.index.task_runner import count_available_cores
+from exactstream.index.building.task_runner import count_available_cores
 from exactstream.storage import open_object, open_store
 from exactstream.testing.barrier import Barrier
 from exactstream.threads import map_requests

@@ -9,7 +9,7 @@ from functools import partial
 from pathlib import Path
 
 from exactstream.cli import main
-from exactstream.index.task_runner import TaskRunner
+from exactstream.index.building.task_runner import TaskRunner
 
 
 def log_and_run(path: Path, run, task, context):

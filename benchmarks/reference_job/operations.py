@@ -74,7 +74,7 @@ def fork_job(job: Job) -> None:
 def compile_exclusion_list(job: Job) -> None:
     row_ids = draw_excluded_row_ids(job.get_row_count(MAIN_SOURCE_NAME))
     index_location = job.get_index_location(MAIN_SOURCE_NAME)
-    with patch("exactstream.index.row_id_lists._MIN_PAGE_ID_COUNT", _SCALED_PAGE_ID_COUNT):
+    with patch("exactstream.index.deletion.row_id_lists._MIN_PAGE_ID_COUNT", _SCALED_PAGE_ID_COUNT):
         exactstream.compile_excluded_row_ids(index_location, row_ids, job.exclusion_list_location)
 
 

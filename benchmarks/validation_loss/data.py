@@ -64,8 +64,8 @@ def index_corpus(variant: str, directory: Path, *, is_copied: bool) -> str:
         lines = msgspec.json.Encoder().encode_lines(rows[start:stop])
         (directory / "data" / f"{start:07d}{suffix}").write_bytes(compress(lines))
     with (  # By default, a corpus this small gets other segments, and one group of all files.
-        patch("exactstream.index.publish.MAX_SEGMENT_COUNT", _SEGMENT_COUNT),
-        patch("exactstream.index.publish._MIN_COPY_SEGMENT_COUNT", _SEGMENT_COUNT),
+        patch("exactstream.index.building.publish.MAX_SEGMENT_COUNT", _SEGMENT_COUNT),
+        patch("exactstream.index.building.publish._MIN_COPY_SEGMENT_COUNT", _SEGMENT_COUNT),
         patch("exactstream.index.shuffled.groups.MAX_GROUP_FILE_COUNT", groups.GROUP_FILE_COUNT),
     ):
         summary = build_index(

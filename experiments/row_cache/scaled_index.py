@@ -10,7 +10,7 @@ The job's own index fits in its root, and has one block per segment. Usage:
 import runpy
 import sys
 
-from exactstream.index import publish
+from exactstream.index.building import publish
 
 if __name__ == "__main__":
     publish.MAX_SEGMENT_COUNT = int(sys.argv.pop(1))

@@ -20,7 +20,7 @@ _LAZY_MODULES = {
     "checkpoint.records": ("Checkpoint",),
     "formats.token_options": ("TokenFileOptions",),
     "index.build": ("build_index",),
-    "index.exclusions": ("compile_excluded_row_ids",),
+    "index.deletion.exclusions": ("compile_excluded_row_ids",),
     "loader": ("Loader",),
     "metrics": ("LoaderMetrics", "Stall"),
     "options": (
@@ -54,7 +54,7 @@ if TYPE_CHECKING:
     from exactstream.checkpoint.records import Checkpoint
     from exactstream.formats.token_options import TokenFileOptions
     from exactstream.index.build import build_index
-    from exactstream.index.exclusions import compile_excluded_row_ids
+    from exactstream.index.deletion.exclusions import compile_excluded_row_ids
     from exactstream.loader import Loader
     from exactstream.metrics import LoaderMetrics, Stall
     from exactstream.options import (

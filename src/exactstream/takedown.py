@@ -12,14 +12,14 @@ from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.redaction import redact_location
 from exactstream.checkpoint.takedowns import get_takedown_name
 from exactstream.errors import ConfigurationError, StorageError
-from exactstream.index.exclusions import sort_row_ids
+from exactstream.index.deletion.exclusions import sort_row_ids
+from exactstream.index.deletion.takedown import erase_content
+from exactstream.index.deletion.takedown_record import compute_record_key, encode_record
+from exactstream.index.deletion.takedown_scope import OriginalFile, TakedownScope, select_scope
+from exactstream.index.deletion.takedown_tasks import TakedownTasks
+from exactstream.index.deletion.tombstone_list import add_tombstones, read_tombstones, write_mirrors
+from exactstream.index.history.recovery import open_builds
 from exactstream.index.index_log import add_takedown, end_takedown_on_exit, read_index_log
-from exactstream.index.recovery import open_builds
-from exactstream.index.takedown import erase_content
-from exactstream.index.takedown_record import compute_record_key, encode_record
-from exactstream.index.takedown_scope import OriginalFile, TakedownScope, select_scope
-from exactstream.index.takedown_tasks import TakedownTasks
-from exactstream.index.tombstone_list import add_tombstones, read_tombstones, write_mirrors
 from exactstream.order.state import BadRow
 from exactstream.storage import Location, StorageOptions, Store, open_store
 from exactstream.storage.remnants import clean_remnants

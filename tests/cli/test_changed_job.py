@@ -169,7 +169,7 @@ def test_verify_accepts_inherited_subset_values_and_exclusions(tmp_path):
 @pytest.mark.parametrize("is_inline", [True, False])
 def test_verify_accepts_the_subset_values_of_copied_rows(tmp_path, monkeypatch, cli, is_inline):
     if not is_inline:
-        monkeypatch.setattr("exactstream.index.matched_rows._MAX_INLINE_VALUE_BYTES", 0)
+        monkeypatch.setattr("exactstream.index.history.matched_rows._MAX_INLINE_VALUE_BYTES", 0)
     job = ConsumeJob(tmp_path).generate_source("web")
     lines = ((data := job.data_locations["web"]) / "shard-00001.jsonl").read_bytes().splitlines()
     (data / "shard-00009.jsonl").write_bytes(b"\n".join(lines[::-2]))

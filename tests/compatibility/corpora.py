@@ -16,7 +16,7 @@ import zstandard
 
 from exactstream import TokenFileOptions, build_index
 from exactstream.formats import jsonl_gzip
-from exactstream.index import publish
+from exactstream.index.building import publish
 from exactstream.index.shuffled import groups
 from tests.support.columnar_files import write_arrow
 from tests.support.jsonl_files import (

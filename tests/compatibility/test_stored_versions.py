@@ -13,8 +13,8 @@ from exactstream import Loader
 from exactstream.formats.columnar.layout import PageColumn, StoredColumn
 from exactstream.formats.json_rows import AT_HEADER, LineLayout
 from exactstream.index import open_index
-from exactstream.index.row_search import iterate_keys, select_rows_after
-from exactstream.index.takedown_search import _compute_missing_keys
+from exactstream.index.deletion.takedown_search import _compute_missing_keys
+from exactstream.index.keys.row_search import iterate_keys, select_rows_after
 from tests.compatibility import jobs
 from tests.compatibility.corpora import CORPUS_WRITERS
 from tests.compatibility.generate import STATE_PREDICATES, read_state

@@ -11,10 +11,10 @@ import pytest
 
 from exactstream import build_index
 from exactstream.errors import DataError
-from exactstream.index import candidates, key_lookup, lookup_tables, moved_rows
 from exactstream.index.file_table import read_file_table
-from exactstream.index.row_keys import FIRST_VALUE_KEY, KEY_COUNT
-from exactstream.index.row_search import KeyTable, derive_lookup_keys, derive_matching_keys
+from exactstream.index.history import candidates, key_lookup, lookup_tables, moved_rows
+from exactstream.index.keys.row_keys import FIRST_VALUE_KEY, KEY_COUNT
+from exactstream.index.keys.row_search import KeyTable, derive_lookup_keys, derive_matching_keys
 from exactstream.index.shuffled import groups
 from exactstream.storage import open_store
 
@@ -139,7 +139,7 @@ def test_lookup_gives_the_file_table_of_a_search_of_all_keys(monkeypatch, seed):
 @pytest.mark.parametrize("world_size", [1, 2])
 @pytest.mark.parametrize("directories", ["lookups", "keys", "lookups keys", "tables"])
 def test_damaged_objects_do_not_change_an_append(monkeypatch, directories, world_size):
-    monkeypatch.setattr("exactstream.index.publish._MAX_INLINE_TABLE_BYTES", 0)
+    monkeypatch.setattr("exactstream.index.building.publish._MAX_INLINE_TABLE_BYTES", 0)
     for number in range(5):
         write_file(number)
     run_build()

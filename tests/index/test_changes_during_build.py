@@ -8,7 +8,7 @@ import pytest
 
 from exactstream import build_index
 from exactstream.errors import DataError
-from exactstream.index import listing
+from exactstream.index.building import listing
 from exactstream.index.selection import SelectionRequest
 from exactstream.storage import mounts, open_store
 from exactstream.storage.posix import PosixStore

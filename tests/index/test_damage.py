@@ -9,9 +9,10 @@ import pytest
 
 from exactstream.errors import ConfigurationError, DataError
 from exactstream.formats import compressed_scan, json_scan, jsonl
-from exactstream.index import open_index, publish
+from exactstream.index import open_index
+from exactstream.index.building import publish
 from exactstream.index.layout import BACKUP_NAME, ROOT_NAME
-from exactstream.index.originals import check_original_files
+from exactstream.index.reading.originals import check_original_files
 from tests.support.jsonl_files import (
     BASIC_FILE_NAMES,
     ENCODERS,

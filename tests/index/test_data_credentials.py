@@ -3,7 +3,7 @@
 import pytest
 
 from exactstream import Loader, Source, build_index
-from exactstream.index.reader import open_index
+from exactstream.index.reading.reader import open_index
 from exactstream.storage import open_store
 from tests.storage.test_redirects import serve_files
 from tests.support.credential_server import run_http_server

@@ -115,7 +115,7 @@ def test_damaged_copy_is_not_detached(is_truncated, world_size):
     ],
 )
 def test_build_that_would_lose_or_repeat_rows_is_refused(monkeypatch, name, keys, options, message):
-    monkeypatch.setattr("exactstream.index.origin_search._MIN_BULK_COPY_ROW_COUNT", 50)
+    monkeypatch.setattr("exactstream.index.history.origin_search._MIN_BULK_COPY_ROW_COUNT", 50)
     run_build(detach=True)
     Path("data/a.jsonl").unlink()
     write_file(name, keys)

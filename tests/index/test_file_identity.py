@@ -169,7 +169,7 @@ def test_renamed_files_inherit_from_a_stored_index(tmp_path, version, corpus_nam
 def test_appended_files_inherit_from_a_stored_index(
     tmp_path, monkeypatch, version, world_size, process_count
 ):
-    monkeypatch.setattr("exactstream.index.scan._MAX_TASK_FILE_COUNT", 1)
+    monkeypatch.setattr("exactstream.index.building.scan._MAX_TASK_FILE_COUNT", 1)
     directory = shutil.copytree(STORED_CORPORA / version / "corpora/plain", tmp_path / "c")
     old = list_files(directory / "index")
     (directory / "data/unix.jsonl").rename(directory / "data/z.jsonl")

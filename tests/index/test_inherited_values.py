@@ -12,9 +12,9 @@ from msgspec.structs import replace
 from exactstream.errors import ConfigurationError
 from exactstream.index import open_index
 from exactstream.index.file_table import read_file_table
+from exactstream.index.keys.row_keys import CONTENT_KEY, FIRST_VALUE_KEY, iterate_file_keys
+from exactstream.index.keys.row_search import create_range
 from exactstream.index.layout import encode_object, get_sample_name
-from exactstream.index.row_keys import CONTENT_KEY, FIRST_VALUE_KEY, iterate_file_keys
-from exactstream.index.row_search import create_range
 from exactstream.storage import open_store
 from tests.index.test_build_sequences import convert_to_version
 from tests.index.test_row_keys import add_long_column
@@ -78,7 +78,7 @@ def test_job_resumes_a_subset_with_inherited_values():
 
 
 def test_file_with_too_many_copied_rows_counts_as_edited(monkeypatch):
-    monkeypatch.setattr("exactstream.index.origin_search._MIN_BULK_COPY_ROW_COUNT", 100)
+    monkeypatch.setattr("exactstream.index.history.origin_search._MIN_BULK_COPY_ROW_COUNT", 100)
     rebuild_index()
     check_subsets(subsets := {}, A)
     write_keys("b.jsonl", B + A[500:])
@@ -92,7 +92,7 @@ def test_file_with_too_many_copied_rows_counts_as_edited(monkeypatch):
 
 
 def test_many_inherited_values_are_stored_outside_the_file_table(monkeypatch):
-    monkeypatch.setattr("exactstream.index.matched_rows._MAX_INLINE_VALUE_BYTES", 0)
+    monkeypatch.setattr("exactstream.index.history.matched_rows._MAX_INLINE_VALUE_BYTES", 0)
     rebuild_index()
     check_subsets(subsets := {}, A)
     write_keys("b.jsonl", B + A[::30])
@@ -208,7 +208,7 @@ def index_rows(name, rows):
 
 
 def test_rows_that_share_only_a_prompt_are_no_bulk_copy(monkeypatch):
-    monkeypatch.setattr("exactstream.index.origin_search._MIN_BULK_COPY_ROW_COUNT", 100)
+    monkeypatch.setattr("exactstream.index.history.origin_search._MIN_BULK_COPY_ROW_COUNT", 100)
     for name in "bc":
         chats = [
             chat | {"rating": 5} if i % 3 else chat for i, chat in enumerate(create_chats(name))

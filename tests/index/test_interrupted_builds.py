@@ -12,7 +12,7 @@ import pytest
 
 from exactstream import build_index
 from exactstream.errors import CoordinationError, DataError
-from exactstream.index import builder
+from exactstream.index.building import builder
 from exactstream.index.shuffled import groups
 from tests.support.jsonl_files import (
     compress_zstd,

@@ -4,7 +4,8 @@ import pytest
 
 from exactstream import build_index
 from exactstream.errors import DataError
-from exactstream.index import open_index, publish, scan
+from exactstream.index import open_index
+from exactstream.index.building import publish, scan
 from tests.support.columnar_files import generate_texts
 from tests.support.format_files import EXTENSIONS, write_texts
 from tests.support.jsonl_files import flip_bit, iterate_blocks, read_all_rows

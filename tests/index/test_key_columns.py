@@ -18,7 +18,9 @@ import zstandard
 from exactstream import Loader, Source, TokenFileOptions, build_index, remove_copies
 from exactstream.cli import main
 from exactstream.errors import ConfigurationError, DataError
-from exactstream.index import builder, key_lookup, keyed_moves, open_index
+from exactstream.index import open_index
+from exactstream.index.building import builder
+from exactstream.index.history import key_lookup, keyed_moves
 from exactstream.index.shuffled import groups
 from tests.support.marker_search import find_markers
 from tests.support.progress import save_progress

@@ -11,7 +11,7 @@ import pytest
 
 from exactstream import remove_copies
 from exactstream.errors import StorageError
-from exactstream.index import takedown
+from exactstream.index.deletion import takedown
 from exactstream.storage import open_store
 from tests.storage.test_azure_sas import BlobServer
 from tests.storage.test_error_text import create_options

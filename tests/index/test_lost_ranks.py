@@ -20,7 +20,7 @@ FILE_COUNT = 12
 RANK_PROGRAM = """
 import itertools, json, os, sys
 from exactstream import build_index
-from exactstream.index import scan
+from exactstream.index.building import scan
 from exactstream.index.shuffled import groups
 from exactstream.storage.posix import PosixStore
 

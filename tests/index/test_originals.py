@@ -16,7 +16,7 @@ from exactstream import (
 )
 from exactstream.errors import DataError
 from exactstream.index import open_index
-from exactstream.index.originals import check_original_files
+from exactstream.index.reading.originals import check_original_files
 from exactstream.storage import open_store
 from exactstream.threads import DaemonThreadPool
 from tests.support.fault_proxy import run_fault_proxy

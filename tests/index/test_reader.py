@@ -8,7 +8,8 @@ import numpy as np
 import pytest
 
 from exactstream.errors import ConfigurationError, DataError
-from exactstream.index import describe_corpus_difference, open_index, publish
+from exactstream.index import describe_corpus_difference, open_index
+from exactstream.index.building import publish
 from exactstream.index.layout import pack_integers, unpack_integers
 from tests.support.jsonl_files import (
     BASIC_FILE_NAMES,

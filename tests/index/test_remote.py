@@ -110,7 +110,7 @@ def run_until_publishing(*arguments, **options):
         raise CoordinationError
 
     with pytest.MonkeyPatch.context() as patches, pytest.raises(CoordinationError):
-        patches.setattr("exactstream.index.builder.publish_index", interrupt_publishing)
+        patches.setattr("exactstream.index.building.builder.publish_index", interrupt_publishing)
         build_index(*arguments, **options)
 
 

@@ -16,8 +16,8 @@ import pytest
 from exactstream import Source, compile_excluded_row_ids, remove_copies
 from exactstream.cli import main
 from exactstream.errors import ConfigurationError, DataError
-from exactstream.index.origin_search import KeyTask
-from exactstream.index.scan import read_task_results
+from exactstream.index.building.scan import read_task_results
+from exactstream.index.history.origin_search import KeyTask
 from exactstream.takedown import IncompleteTakedownError
 from tests.support.marker_search import find_markers
 from tests.support.rebuilds import (
@@ -200,8 +200,8 @@ def test_lost_keys_are_computed_again(monkeypatch, is_damaged, world_size):
             futures = [build(rank=rank) for rank in range(world_size)]
         return str(futures[0].exception())
 
-    monkeypatch.setattr("exactstream.index.row_keys._CHUNK_ROW_COUNT", 50)
-    monkeypatch.setattr("exactstream.index.moved_rows.MAX_TABLE_ROW_COUNT", 70)
+    monkeypatch.setattr("exactstream.index.keys.row_keys._CHUNK_ROW_COUNT", 50)
+    monkeypatch.setattr("exactstream.index.history.moved_rows.MAX_TABLE_ROW_COUNT", 70)
     rebuild_index()
     remove_copies("index", row_ids=[77, 199])
     for path in Path("index/keys").iterdir():
@@ -393,7 +393,7 @@ def test_restarted_ranks_agree_on_the_missing_keys(monkeypatch):
         has_read_work.set()
         return work
 
-    monkeypatch.setattr("exactstream.index.scan._MAX_TASK_FILE_COUNT", 2)
+    monkeypatch.setattr("exactstream.index.building.scan._MAX_TASK_FILE_COUNT", 2)
     for number in range(19):
         write_keys(f"b{number}.jsonl", list_keys(f"b{number}x", 5 + number))
     build_copy()
@@ -406,7 +406,7 @@ def test_restarted_ranks_agree_on_the_missing_keys(monkeypatch):
             patcher.setattr(KeyTask, "compute_results", compute_first_keys)
             for future in [executor.submit(build, rank=rank) for rank in range(2)]:
                 assert isinstance(future.exception(), InterruptedError)
-        monkeypatch.setattr("exactstream.index.builder.read_task_results", read_work)
+        monkeypatch.setattr("exactstream.index.building.builder.read_task_results", read_work)
         future = executor.submit(build, rank=1)
         has_read_work.wait()
         assert build(rank=0).file_count == future.result().file_count == 21
@@ -652,7 +652,7 @@ def test_takedown_reports_a_file_that_grew_before_a_file_without_keys_was_delete
 
 
 def test_chunk_of_undecodable_rows_is_indexed(monkeypatch):
-    monkeypatch.setattr("exactstream.index.row_keys._CHUNK_ROW_COUNT", 50)
+    monkeypatch.setattr("exactstream.index.keys.row_keys._CHUNK_ROW_COUNT", 50)
     texts = pa.array([b"text"] * 60 + [b"\xff"] * 60).view(pa.string())
     pq.write_table(pa.table({"text": texts}), "data/b.parquet")
     assert rebuild_index().row_count == 320

@@ -136,7 +136,7 @@ def test_boilerplate_identifies_no_row_of_a_short_last_chunk(monkeypatch):
         texts = (create_text(f"{name}{i}", 40) for i in range(51))
         write_rows(name, [{"text": text, "license": "No warranty. " * 9} for text in texts])
 
-    monkeypatch.setattr("exactstream.index.row_keys._CHUNK_ROW_COUNT", 50)
+    monkeypatch.setattr("exactstream.index.keys.row_keys._CHUNK_ROW_COUNT", 50)
     write_file("a.jsonl")
     rebuild_index()
     remove_copies("index", row_ids=[50])

@@ -11,7 +11,8 @@ import pytest
 
 from exactstream import build_index, remove_copies
 from exactstream.errors import DataError, StorageError
-from exactstream.index import open_index, spool, spooled_scan
+from exactstream.index import open_index
+from exactstream.index.building import spool, spooled_scan
 from exactstream.index.shuffled import groups, writer
 from exactstream.storage import open_store
 from exactstream.storage.posix import PosixStore

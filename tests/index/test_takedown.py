@@ -25,7 +25,8 @@ from exactstream import (
 )
 from exactstream.cli import main
 from exactstream.errors import ConfigurationError, CoordinationError, DataError, StorageError
-from exactstream.index import builder, open_index
+from exactstream.index import open_index
+from exactstream.index.building import builder
 from exactstream.index.shuffled import groups
 from exactstream.storage import open_store
 from exactstream.storage.posix import PosixStore
@@ -203,7 +204,7 @@ def test_copies_of_a_failed_build_are_erased(corpus, failing_step, has_published
 
 
 def test_interrupted_takedown_blocks_others_until_it_is_repeated(corpus, monkeypatch):
-    monkeypatch.setattr("exactstream.index.takedown._CONCURRENT_OBJECT_COUNT", 1)
+    monkeypatch.setattr("exactstream.index.deletion.takedown._CONCURRENT_OBJECT_COUNT", 1)
     corpus.build_index()
     expected_steps = corpus.read_steps()
     run_before_upload(monkeypatch, "/1", sys.exit)

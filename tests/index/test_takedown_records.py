@@ -90,7 +90,9 @@ UNRELATED = pytest.mark.xfail(
 )
 def test_new_source_does_not_restore_an_erased_row(monkeypatch, change_files, is_large):
     if is_large:
-        monkeypatch.setattr("exactstream.index.takedown_record._MAX_UNRELATED_ROW_COUNT", 0)
+        monkeypatch.setattr(
+            "exactstream.index.deletion.takedown_record._MAX_UNRELATED_ROW_COUNT", 0
+        )
     read_keys("index", "job", 1)
     remove_copies("index", row_ids=[7], checkpoint_locations=["job"])
     rebuild_index("other", change_files())
@@ -146,7 +148,7 @@ def test_previous_index_resolves_the_refusal():
 
 
 def test_sample_of_a_large_takedown_refuses_all_new_files(monkeypatch):
-    monkeypatch.setattr("exactstream.index.takedown_record._MAX_KEYED_ROW_COUNT", 2)
+    monkeypatch.setattr("exactstream.index.deletion.takedown_record._MAX_KEYED_ROW_COUNT", 2)
     read_keys("index", "job", 1)
     remove_copies("index", paths=["a.jsonl"], checkpoint_locations=["job"])
     Path("data/a.jsonl").unlink()

@@ -12,7 +12,8 @@ import zstandard
 
 from exactstream import build_index, remove_copies
 from exactstream.errors import DataError
-from exactstream.index import open_index, takedown_tasks
+from exactstream.index import open_index
+from exactstream.index.deletion import takedown_tasks
 from exactstream.index.index_log import read_index_log
 from exactstream.index.shuffled import blocks, groups
 from exactstream.storage import open_store
@@ -23,7 +24,7 @@ ROW_COUNT = 12_000
 CALL = """
 import os, sys
 from exactstream import remove_copies
-from exactstream.index import takedown, takedown_tasks
+from exactstream.index.deletion import takedown, takedown_tasks
 from exactstream.storage.object_editor import ObjectEditor
 
 takedown._count_threads = lambda _: 1

@@ -7,7 +7,7 @@ from decimal import Decimal
 import numpy as np
 import pytest
 
-from exactstream.index.value_digests import BAD_ROW, compute_value_digests
+from exactstream.index.keys.value_digests import BAD_ROW, compute_value_digests
 from tests.index import reference_keys
 
 NAMES = ["text", "id", "system", "Tools", "role", "from", "content", "value", "it's", "a/1", ""]
@@ -76,7 +76,7 @@ def compute_expected_digests(contents, rows):
 
 @pytest.mark.parametrize(("row_count", "item_count"), [(1, 1 << 14), (9, 5), (150, 1 << 14)])
 def test_digests_equal_those_of_release_0_2(row_count, item_count, monkeypatch):
-    monkeypatch.setattr("exactstream.index.row_values._BATCH_ITEM_COUNT", item_count)
+    monkeypatch.setattr("exactstream.index.keys.row_values._BATCH_ITEM_COUNT", item_count)
     for seed in range(1500 // row_count):
         generator = random.Random(seed)
         rows = [create_row(generator) for _ in range(row_count)]

@@ -118,10 +118,10 @@ def test_the_rest_of_a_partly_delivered_row_is_excluded(tmp_path, job, monkeypat
 
 
 def test_a_compiled_list_gives_the_steps_of_its_row_ids(tmp_path, monkeypatch):
-    monkeypatch.setattr("exactstream.index.row_id_lists._MIN_PAGE_ID_COUNT", 16)
-    monkeypatch.setattr("exactstream.index.row_id_lists._MAX_CACHED_BYTES", 100)
-    monkeypatch.setattr("exactstream.index.row_id_lists._MAX_BITMAP_COUNT", 20)
-    monkeypatch.setattr("exactstream.index.row_id_lists._BITMAP_ROW_COUNT", 64)
+    monkeypatch.setattr("exactstream.index.deletion.row_id_lists._MIN_PAGE_ID_COUNT", 16)
+    monkeypatch.setattr("exactstream.index.deletion.row_id_lists._MAX_CACHED_BYTES", 100)
+    monkeypatch.setattr("exactstream.index.deletion.row_id_lists._MAX_BITMAP_COUNT", 20)
+    monkeypatch.setattr("exactstream.index.deletion.row_id_lists._BITMAP_ROW_COUNT", 64)
     index_location = create_corpus(tmp_path, 3000)
     row_ids = [2999, *range(500, 1400), *np.random.default_rng(0).integers(2000, size=900)]
     assert compile_excluded_row_ids(index_location, row_ids, tmp_path / "list") == len(set(row_ids))

@@ -23,7 +23,8 @@ from exactstream import (
     build_index,
 )
 from exactstream.estimation import PlanRequest, compute_plan
-from exactstream.index import open_index, publish
+from exactstream.index import open_index
+from exactstream.index.building import publish
 from exactstream.index.pages import LoadedPage
 from exactstream.reading.block_cache import BlockCache
 from exactstream.reading.memory import estimate_object_bytes

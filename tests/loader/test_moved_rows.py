@@ -263,7 +263,7 @@ def test_rows_are_found_in_sample_and_token_formats(extension):
 
 @pytest.mark.parametrize(("world_size", "process_count"), [(1, 2), (3, 1)])
 def test_ranks_share_a_search(monkeypatch, world_size, process_count):
-    monkeypatch.setattr("exactstream.index.moved_rows.MAX_TABLE_ROW_COUNT", 500)
+    monkeypatch.setattr("exactstream.index.history.moved_rows.MAX_TABLE_ROW_COUNT", 500)
     rebuild_index()
     write_files({"a.jsonl": [], "z.jsonl": NEW} | MOVES["split"])
     options = {"world_size": world_size, "process_count": process_count}

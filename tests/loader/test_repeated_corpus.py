@@ -12,7 +12,7 @@ from exactstream import Loader, Source, build_index
 from exactstream.checkpoint.corpora import check_corpora
 from exactstream.errors import ConfigurationError
 from exactstream.index import open_index
-from exactstream.index.overlap import BuildFiles, FileMatcher
+from exactstream.index.history.overlap import BuildFiles, FileMatcher
 from exactstream.order.resume import create_initial_state
 from exactstream.storage import open_store
 from tests.coordination.commit_log import JOB, create_state

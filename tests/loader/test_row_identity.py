@@ -124,7 +124,9 @@ def test_exclusions_in_an_edited_file_are_refused_until_it_is_excluded(new_name)
 
 
 def test_a_list_too_long_to_convert_is_refused_until_it_is_compiled_again(monkeypatch):
-    monkeypatch.setattr("exactstream.index.exclusion_transfer.MAX_UNCOMPILED_RANGE_COUNT", 5)
+    monkeypatch.setattr(
+        "exactstream.index.deletion.exclusion_transfer.MAX_UNCOMPILED_RANGE_COUNT", 5
+    )
     create_web_index()
     compile_excluded_row_ids("index", range(0, 80, 2), "list")
     run_job(source := Source("index", excluded_row_ids="list"), 0)
@@ -311,7 +313,7 @@ def test_subsets_and_exclusions_of_a_resharded_corpus_are_refused():
 
 @pytest.mark.parametrize("options", [{"excluded_row_ids": [3]}, {"excluded_paths": ["unix.jsonl"]}])
 def test_subsets_and_exclusions_are_refused_if_an_upgrade_misses_a_file(monkeypatch, options):
-    monkeypatch.setattr("exactstream.index.previous_build._MAX_LARGER_CANDIDATE_COUNT", 0)
+    monkeypatch.setattr("exactstream.index.history.previous_build._MAX_LARGER_CANDIDATE_COUNT", 0)
     shutil.copytree(STORED_CORPORA / "version_2/corpora/plain", "old")
     run_job(Source("old/index", **options), 0, "with-exclusions")
     append_rows(Path("old/data/unix.jsonl").rename("old/data/z.jsonl"), ["appended"])

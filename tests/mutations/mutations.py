@@ -108,7 +108,7 @@ MUTATIONS = [
     ),
     Mutation(
         "treat_read_error_as_bad_row",
-        "index/fetch.py",
+        "index/reading/fetch.py",
         "except (FileNotFoundError, ObjectChangedError):",
         "except OSError:\n            return [b'unreadable']",
         f"{_LOADER_TESTS}::test_read_error_makes_no_row_bad",

@@ -5,7 +5,7 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from exactstream.index.row_selection import RowSelection
+from exactstream.index.reading.row_selection import RowSelection
 from exactstream.order.layout import create_layout, read_row_ids
 from exactstream.order.layout_v2 import LayoutV2, list_multipliers
 from exactstream.order.resume import create_initial_state

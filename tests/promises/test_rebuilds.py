@@ -2,7 +2,7 @@
 
 import pytest
 
-from exactstream.index.moved_rows import MoveSearch
+from exactstream.index.history.moved_rows import MoveSearch
 from tests.promises.rebuilds.copies import check_copies
 from tests.promises.rebuilds.files import PROMPT_COLUMNS
 from tests.promises.rebuilds.job import Job, check_job

@@ -16,7 +16,7 @@ from unittest.mock import patch
 import numpy as np
 
 from exactstream.formats.row_table import CODEC, ROW_ID, OpenBlocks, RowTable
-from exactstream.index.row_selection import RowSelection
+from exactstream.index.reading.row_selection import RowSelection
 from exactstream.options import PrefetchOptions
 from exactstream.order.events import PhaseChange, SummaryRequest
 from exactstream.order.planner import Planner

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from exactstream.formats.row_table import CODEC, ROW_ID, OpenBlocks, RowTable
-from exactstream.index.row_selection import ExcludedRows, RowSelection
+from exactstream.index.reading.row_selection import ExcludedRows, RowSelection
 from exactstream.options import PrefetchOptions
 from exactstream.order.events import FailedRow
 from exactstream.order.steps import compute_release_round

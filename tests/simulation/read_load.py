@@ -16,7 +16,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from exactstream.formats.row_table import CODEC, ROW_ID, OpenBlocks, RowTable
-from exactstream.index.row_selection import RowSelection
+from exactstream.index.reading.row_selection import RowSelection
 from exactstream.options import PrefetchOptions
 from exactstream.order.layout import create_layout
 from exactstream.order.planner import Planner

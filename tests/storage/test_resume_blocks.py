@@ -5,7 +5,8 @@ import time
 from itertools import islice
 
 from exactstream import Loader, build_index, fork_checkpoint
-from exactstream.index import Index, publish
+from exactstream.index import Index
+from exactstream.index.building import publish
 from exactstream.storage import open_store
 from tests.conftest import set_environment
 from tests.support.progress import save_progress

@@ -19,7 +19,9 @@ from exactstream import (
     list_checkpoints,
 )
 from exactstream.errors import DataError
-from exactstream.index import open_index, publish, row_id_lists
+from exactstream.index import open_index
+from exactstream.index.building import publish
+from exactstream.index.deletion import row_id_lists
 from exactstream.index.layout import ROOT_NAME
 from exactstream.reading import planner
 from exactstream.runtime.shared_roots import read_shared_roots

@@ -8,7 +8,7 @@ import pytest
 from exactstream import Loader, TokenFileOptions, build_index
 from exactstream.errors import ConfigurationError
 from exactstream.formats import token_array
-from exactstream.index.row_digests import RowHasher
+from exactstream.index.keys.row_digests import RowHasher
 from tests.support.progress import save_progress
 from tests.token_formats.test_writers import encode_llm_c_header
 

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from exactstream.index.publish import MAX_SEGMENT_COUNT
+from exactstream.index.building.publish import MAX_SEGMENT_COUNT
 from exactstream.order.state import BadRow
 
 _MEAN_BLOCK_ROW_COUNT = 16  # 256 KiB blocks of 16 KB rows.

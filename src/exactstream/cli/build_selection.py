@@ -9,7 +9,7 @@ from exactstream.checkpoint.manifest import read_manifest
 from exactstream.cli.checkpoint_location import open_location
 from exactstream.errors import ConfigurationError, StorageError
 from exactstream.index import Index
-from exactstream.index.takedown_scope import identify_rows
+from exactstream.index.deletion.takedown_scope import identify_rows
 from exactstream.order.state import DEFAULT_SOURCE_NAME
 
 

@@ -11,7 +11,7 @@ import numpy as np
 from exactstream.cli.arguments import add_storage_options, create_storage_options
 from exactstream.cli.output import add_json_option, print_json, print_line
 from exactstream.errors import ConfigurationError
-from exactstream.index.exclusions import compile_excluded_row_ids
+from exactstream.index.deletion.exclusions import compile_excluded_row_ids
 
 _COLUMN_NAME = re.compile(r'"?[^\W\d][\w -]*"?')
 

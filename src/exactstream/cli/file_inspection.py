@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from exactstream.cli.output import format_bytes, print_table
 from exactstream.errors import ConfigurationError
 from exactstream.index import Index
-from exactstream.index.tombstone_list import read_tombstones
+from exactstream.index.deletion.tombstone_list import read_tombstones
 
 
 @dataclass

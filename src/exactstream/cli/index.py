@@ -25,9 +25,9 @@ from exactstream.cli.output import (
 from exactstream.cli.token_arguments import add_token_options, create_token_options
 from exactstream.estimation.index_cost import BuildResources, IndexEstimate, estimate_index
 from exactstream.index.build import IndexSummary, build_index, choose_scan_options
-from exactstream.index.listing import list_data_files
+from exactstream.index.building.listing import list_data_files
+from exactstream.index.building.task_runner import ReportProgress
 from exactstream.index.selection import SelectionRequest
-from exactstream.index.task_runner import ReportProgress
 from exactstream.runtime.environment import detect_rank
 from exactstream.storage import StorageOptions, open_store
 

@@ -107,7 +107,9 @@ def identify_compiled_list(source: LoggedSource, arguments: argparse.Namespace) 
     """Add the checksum of the list that `list_location` holds now, for `verify`."""
     if source.list_location is None:
         return source
-    from exactstream.index.row_id_lists import read_list_header  # `run` does not need NumPy.
+    from exactstream.index.deletion.row_id_lists import (
+        read_list_header,  # `run` does not need NumPy.
+    )
 
     with closing(open_store(source.list_location, create_storage_options(arguments))) as store:
         header = read_list_header(store)

@@ -24,8 +24,8 @@ from exactstream.cli.output import (
 from exactstream.cli.token_arguments import add_token_options, create_token_options
 from exactstream.index import open_index
 from exactstream.index.file_table import read_file_table
-from exactstream.index.matched_rows import load_inherited_values
-from exactstream.index.reader import read_root
+from exactstream.index.history.matched_rows import load_inherited_values
+from exactstream.index.reading.reader import read_root
 from exactstream.order.state import DEFAULT_SOURCE_NAME
 from exactstream.storage import open_store
 from exactstream.testing.verification.expected_rows import DataFiles

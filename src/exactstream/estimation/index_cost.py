@@ -9,24 +9,24 @@ from tempfile import TemporaryDirectory
 from typing import NamedTuple
 
 from exactstream.index.build import adapt_scan_options
-from exactstream.index.build_plan import BuildPlan
-from exactstream.index.builder import RankBuilder
-from exactstream.index.copy_decision import is_copy_certain
-from exactstream.index.distributed import assign_groups
+from exactstream.index.building.build_plan import BuildPlan
+from exactstream.index.building.builder import RankBuilder
+from exactstream.index.building.copy_decision import is_copy_certain
+from exactstream.index.building.distributed import assign_groups
+from exactstream.index.building.group_builder import count_bytes, divide_waves, is_wave_staged
+from exactstream.index.building.kept_blocks import plan_scan_tasks
+from exactstream.index.building.listing import DataFile
+from exactstream.index.building.scan import TaskInputs
+from exactstream.index.building.spool import measure_available_bytes
+from exactstream.index.building.task_runner import count_available_cores
 from exactstream.index.file_table import ScanOptions
-from exactstream.index.group_builder import count_bytes, divide_waves, is_wave_staged
-from exactstream.index.kept_blocks import plan_scan_tasks
 from exactstream.index.layout import SIDECAR_DIRECTORY, Root
-from exactstream.index.listing import DataFile
-from exactstream.index.reader import read_root
-from exactstream.index.scan import TaskInputs
+from exactstream.index.reading.reader import read_root
 from exactstream.index.shuffled.groups import (
     GROUP_FILE_COUNT,
     MAX_OBJECT_COUNT,
     divide_scan_by_groups,
 )
-from exactstream.index.spool import measure_available_bytes
-from exactstream.index.task_runner import count_available_cores
 from exactstream.storage import StorageOptions, Store, open_store
 
 _MIN_SAMPLE_FILE_COUNT = 4

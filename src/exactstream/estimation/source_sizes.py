@@ -8,7 +8,7 @@ from exactstream.estimation.store_limits import sample_blocks
 from exactstream.formats.token_blocks import load_token_layout
 from exactstream.index import Index
 from exactstream.index.layout import ROOT_NAME
-from exactstream.index.reader import read_root
+from exactstream.index.reading.reader import read_root
 from exactstream.index.shuffled.blocks import TABLE_BYTES_PER_ROW
 from exactstream.order.batch_sizes import apply_targets
 from exactstream.order.changes import check_weights

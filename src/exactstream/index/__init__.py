@@ -2,6 +2,6 @@
 
 from exactstream.formats.base import Block
 from exactstream.index.file_table import IndexedFile, describe_corpus_difference
-from exactstream.index.reader import Index, open_index
+from exactstream.index.reading.reader import Index, open_index
 
 __all__ = ["Block", "Index", "IndexedFile", "describe_corpus_difference", "open_index"]

@@ -13,39 +13,39 @@ from exactstream.errors import ConfigurationError
 from exactstream.formats.base import ReadOptions, check_names
 from exactstream.formats.registry import find_format_by_extension
 from exactstream.formats.token_options import TokenFileOptions
-from exactstream.index import distributed
-from exactstream.index.build_plan import BuildPlan
-from exactstream.index.builder import RankBuilder
-from exactstream.index.copy_decision import is_copy_certain
-from exactstream.index.detached import (
+from exactstream.index.building import distributed
+from exactstream.index.building.build_plan import BuildPlan
+from exactstream.index.building.builder import RankBuilder
+from exactstream.index.building.copy_decision import is_copy_certain
+from exactstream.index.building.detached import (
     add_deleted_files,
     check_deleted_files,
     keep_scan_options,
     warn_of_builds_in_place,
 )
+from exactstream.index.building.kept_blocks import plan_scan_tasks
+from exactstream.index.building.listing import DataFile, add_content_versions, list_data_files
+from exactstream.index.building.scan import TaskInputs, compute_key
+from exactstream.index.building.sidecars import delete_incomplete_results
+from exactstream.index.building.task_runner import ReportProgress
+from exactstream.index.deletion.takedown import inherit_tombstones, list_absent_ids
+from exactstream.index.deletion.tombstone_list import read_tombstones
 from exactstream.index.file_table import FileTable, IndexedFile, ScanOptions
-from exactstream.index.index_log import read_index_log
-from exactstream.index.kept_blocks import plan_scan_tasks
-from exactstream.index.layout import Root
-from exactstream.index.listing import DataFile, add_content_versions, list_data_files
-from exactstream.index.lost_files import (
+from exactstream.index.history.lost_files import (
     compute_confirmation_key,
     describe_confirmation,
     list_unconfirmed_files,
 )
-from exactstream.index.previous_build import (
+from exactstream.index.history.previous_build import (
     PreviousBuild,
     find_previous_build,
     plan_digest_tasks,
 )
-from exactstream.index.recovery import recover_build, restore_tables
-from exactstream.index.scan import TaskInputs, compute_key
+from exactstream.index.history.recovery import recover_build, restore_tables
+from exactstream.index.index_log import read_index_log
+from exactstream.index.layout import Root
 from exactstream.index.selection import IgnoredFile, SelectionRequest
 from exactstream.index.shuffled.groups import divide_scan_by_groups, find_kept_files
-from exactstream.index.sidecars import delete_incomplete_results
-from exactstream.index.takedown import inherit_tombstones, list_absent_ids
-from exactstream.index.task_runner import ReportProgress
-from exactstream.index.tombstone_list import read_tombstones
 from exactstream.storage import Location, StorageOptions, open_store
 from exactstream.validation import (
     check_integer,

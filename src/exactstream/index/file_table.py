@@ -36,8 +36,8 @@ class IndexedFile(msgspec.Struct, array_like=True, frozen=True, gc=False):
         checksum: Covers the checksums and boundaries of its blocks.
         file_id: Unique in an index, and kept by later builds through renames and appends. With a
             row's index in the file, it identifies the row.
-        digest: Of all rows, or of their `key_columns`, as in `index/row_digests.py`. 0 in index
-            versions 1 and 2.
+        digest: Of all rows, or of their `key_columns`, as in `index/keys/row_digests.py`. 0 in
+            index versions 1 and 2.
         head_digests: See `RowHasher`.
         subset_parts: Empty unless an earlier build's subset values differ from the path's.
         version_key: See `DataFile.compute_version_key`.
@@ -78,8 +78,8 @@ class RowMove(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """Each file of `target_ids` may hold rows of each file of `origin_ids`.
 
     Without `has_evidence`, the build could only not rule that out. If the move `is_assumed`, its
-    only sign is that the origins are lost. See `index/lost_files.py`. If it `is_tracked`, the
-    objects of `FileTable.match_hashes` list its rows.
+    only sign is that the origins are lost. See `index/history/lost_files.py`. If it `is_tracked`,
+    the objects of `FileTable.match_hashes` list its rows.
     """
 
     origin_ids: tuple[int, ...]
@@ -160,10 +160,11 @@ class FileTable(msgspec.Struct):
     # The files of earlier builds that this one lacks, latest first. They may return.
     absent_files: list[IndexedFile] = []
     moves: list[RowMove] = []  # Of this build and its ancestors, earliest first.
-    deleted_ids: list[int] = []  # The confirmed deletions. See `index/lost_files.py`.
+    deleted_ids: list[int] = []  # The confirmed deletions. See `index/history/lost_files.py`.
     successor_ids: dict[int, int] = {}  # By an absent file's ID, that of a file with all its rows.
     confirmation_count: int = 0
-    match_hashes: list[int] = []  # Of this build and its ancestors. See `index/matched_rows.py`.
+    # Of this build and its ancestors. See `index/history/matched_rows.py`.
+    match_hashes: list[int] = []
     value_hash: int = 0  # If set, the files' `inherited_values` need `load_inherited_values`.
     unkeyed_ids: list[int] = []  # With `key_columns`, the absent files whose keys are lost.
     data_location: str = ""  # Only in the copy that a checkpoint location has.

@@ -102,8 +102,8 @@ class Root(msgspec.Struct):
     copy: CopyLayout | None = None  # If set, the pages describe the copy instead of the data files.
     generation: int = 0  # Counts the location's publications, from version 4 on.
     has_key_columns: bool = False
-    is_detached: bool = False  # See `index/detached.py`.
-    lookup_hash: int = 0  # Names the list of the tables of `index/lookup_tables.py`.
+    is_detached: bool = False  # See `index/building/detached.py`.
+    lookup_hash: int = 0  # Names the list of the tables of `index/history/lookup_tables.py`.
 
 
 class IndexPage(msgspec.Struct, array_like=True, gc=False):

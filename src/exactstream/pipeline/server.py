@@ -20,7 +20,7 @@ from typing import Any
 
 from exactstream.errors import TransformError
 from exactstream.formats.images import pillow_setup_hooks
-from exactstream.index.reader import Index, IndexSnapshot
+from exactstream.index.reading.reader import Index, IndexSnapshot
 from exactstream.ipc.rpc import Link, LinkClosedError, copy_error, forward_log_records
 from exactstream.ipc.shared_memory import RecordWriter, SharedMemory
 from exactstream.options import TransformOptions

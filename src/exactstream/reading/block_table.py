@@ -8,7 +8,7 @@ import numpy as np
 from exactstream.formats.base import Block, Payload
 from exactstream.formats.row_table import OpenBlocks, create_object_array
 from exactstream.index.pages import LoadedPage
-from exactstream.index.row_selection import RowSelection
+from exactstream.index.reading.row_selection import RowSelection
 from exactstream.index.shuffled.reader import CopyReader
 from exactstream.order.layout import CorpusShape
 from exactstream.order.layout_base import Layout

@@ -9,9 +9,9 @@ import numpy as np
 
 from exactstream.errors import ConfigurationError, DataError, TransformError
 from exactstream.index import Index
-from exactstream.index.exclusions import ExclusionRequest
+from exactstream.index.deletion.exclusions import ExclusionRequest
+from exactstream.index.deletion.tombstone_list import read_tombstones
 from exactstream.index.shuffled.tombstones import locate_file_rows
-from exactstream.index.tombstone_list import read_tombstones
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.state import DROPPED_STAGE, NONDETERMINISM_MESSAGE, BadRow, JobState
 from exactstream.order.steps import Step

@@ -14,25 +14,25 @@ from exactstream.checkpoint.exclusions import get_inactive_key
 from exactstream.checkpoint.names import get_file_table_name
 from exactstream.errors import ConfigurationError, StorageError
 from exactstream.index import Index, describe_corpus_difference
-from exactstream.index.equal_files import check_equal_files
-from exactstream.index.erased_rows import (
+from exactstream.index.deletion.equal_files import check_equal_files
+from exactstream.index.deletion.erased_rows import (
     check_erased_rows,
     check_recorded_rows,
     read_index_tombstones,
     select_erased_aliases,
 )
-from exactstream.index.exclusion_transfer import ExclusionTransfer
-from exactstream.index.exclusions import ExclusionRequest
-from exactstream.index.file_table import encode_file_table, read_file_table
-from exactstream.index.overlap import BuildFiles, find_shared_file
-from exactstream.index.takedown_record import (
+from exactstream.index.deletion.exclusion_transfer import ExclusionTransfer
+from exactstream.index.deletion.exclusions import ExclusionRequest
+from exactstream.index.deletion.takedown_record import (
     are_nested,
     compute_record_key,
     encode_record,
     find_recorded_rows,
 )
-from exactstream.index.token_header_check import check_token_headers
-from exactstream.index.tombstone_list import Tombstones
+from exactstream.index.deletion.tombstone_list import Tombstones
+from exactstream.index.file_table import encode_file_table, read_file_table
+from exactstream.index.history.overlap import BuildFiles, find_shared_file
+from exactstream.index.reading.token_header_check import check_token_headers
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.state import Exclusions, SourceSettings
 from exactstream.reading.pass_rows import read_pass_row_ids

@@ -11,7 +11,7 @@ from exactstream.batch import BatchFormat
 from exactstream.checkpoint.exclusions import extend_exclusions
 from exactstream.checkpoint.takedowns import check_takedowns
 from exactstream.coordination.transport.network import start_coordinator_process
-from exactstream.index.exclusions import ExclusionRequest
+from exactstream.index.deletion.exclusions import ExclusionRequest
 from exactstream.ipc.child_process import ChildProcess
 from exactstream.options import BalanceOptions, LoaderOptions, Source
 from exactstream.order.batch_sizes import apply_targets

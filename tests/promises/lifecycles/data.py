@@ -85,7 +85,9 @@ class Dataset:
                 eos_token_id=corpus.SEPARATOR_TOKEN_ID, vocabulary_size=VOCABULARY_SIZE
             )
         # A resume uses the checkpoint's block records only if the pages are outside the root.
-        with patch("exactstream.index.publish._MAX_INLINE_TABLE_BYTES", choose([0, 0, 1 << 19])):
+        with patch(
+            "exactstream.index.building.publish._MAX_INLINE_TABLE_BYTES", choose([0, 0, 1 << 19])
+        ):
             return self.build_and_confirm(name, options)
 
     def build_and_confirm(self, name, options):

@@ -7,13 +7,13 @@ from typing import NamedTuple
 import zstandard
 from xxhash import xxh3_64_intdigest
 
-from exactstream.index.build_plan import BuildPlan, find_withheld_files
+from exactstream.index.building.build_plan import BuildPlan, find_withheld_files
+from exactstream.index.building.listing import DataFile
+from exactstream.index.building.scan import ScannedFile, compute_key, plan_tasks
 from exactstream.index.file_table import IndexedFile, ScanOptions
+from exactstream.index.history.previous_build import PreviousBuild
 from exactstream.index.layout import CopyGroup, CopyLayout, pack_integers, unpack_integers
-from exactstream.index.listing import DataFile
-from exactstream.index.previous_build import PreviousBuild
 from exactstream.index.retired_names import RetiredNames
-from exactstream.index.scan import ScannedFile, compute_key, plan_tasks
 from exactstream.index.shuffled.objects import list_block_table_names
 from exactstream.index.shuffled.partitions import ROW_OVERHEAD_BYTES
 from exactstream.index.shuffled.writer import MAX_BATCH_BYTES, GroupInput

@@ -15,6 +15,7 @@ from xxhash import xxh3_64_intdigest
 from exactstream.errors import DataError
 from exactstream.formats.base import FileRecord, IntArray
 from exactstream.index import pages
+from exactstream.index.building.scan import ScannedFile, iterate_stored_results
 from exactstream.index.file_table import IndexedFile
 from exactstream.index.layout import (
     COPY_DIRECTORY,
@@ -28,7 +29,6 @@ from exactstream.index.layout import (
     encode_object,
     get_copy_name,
 )
-from exactstream.index.scan import ScannedFile, iterate_stored_results
 from exactstream.storage import Store
 from exactstream.threads import map_requests
 

@@ -9,8 +9,8 @@ from collections.abc import Collection, Iterator, Sequence
 import numpy as np
 
 from exactstream.index import layout, pages
-from exactstream.index.reader import Index
-from exactstream.index.recovery import open_builds
+from exactstream.index.history.recovery import open_builds
+from exactstream.index.reading.reader import Index
 from exactstream.index.retired_names import retire_names
 from exactstream.index.shuffled.objects import (
     BLOCK_TABLE_SUFFIX,

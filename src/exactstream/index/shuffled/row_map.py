@@ -5,7 +5,7 @@ from functools import cached_property
 import numpy as np
 
 from exactstream.index.layout import CopyLayout, unpack_integers
-from exactstream.index.row_selection import RowMap
+from exactstream.index.reading.row_selection import RowMap
 from exactstream.index.shuffled.buckets import GroupBuckets
 from exactstream.index.subsets import SubsetChunks, select_chunk_rows
 from exactstream.order.row_ranges import RowRanges

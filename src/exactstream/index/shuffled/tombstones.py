@@ -12,12 +12,12 @@ import numpy as np
 
 from exactstream.errors import DataError
 from exactstream.index import layout, pages
+from exactstream.index.deletion.tombstone_list import Tombstones, read_tombstones
 from exactstream.index.file_table import IndexedFile, compute_file_offsets
 from exactstream.index.shuffled import blocks
 from exactstream.index.shuffled.buckets import GroupBuckets
 from exactstream.index.shuffled.objects import BLOCK_TABLE_SUFFIX, unpack_block_table
 from exactstream.index.subsets import compute_subset_chunks
-from exactstream.index.tombstone_list import Tombstones, read_tombstones
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import IntArray, compute_offsets
 from exactstream.storage import Store

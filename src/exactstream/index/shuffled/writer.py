@@ -14,14 +14,15 @@ from exactstream.errors import DataError
 from exactstream.formats.base import Block, IntArray, Payload, ReadOptions
 from exactstream.formats.registry import Decoders
 from exactstream.index import pages
-from exactstream.index.fetch import ExtentFetcher
+from exactstream.index.building.listing import DataFile
+from exactstream.index.building.scan import ScannedFile, TaskContext, read_task_results, scan_file
+from exactstream.index.building.spool import SpooledFile, SpoolReader
 from exactstream.index.file_table import IndexedFile, ScanOptions
+from exactstream.index.keys.row_digests import RowHasher
 from exactstream.index.layout import CopyGroup, IndexPage, encode_object, get_copy_name
-from exactstream.index.listing import DataFile
 from exactstream.index.pages import LoadedPage
+from exactstream.index.reading.fetch import ExtentFetcher
 from exactstream.index.retired_names import remove_counter
-from exactstream.index.row_digests import RowHasher
-from exactstream.index.scan import ScannedFile, TaskContext, read_task_results, scan_file
 from exactstream.index.shuffled.blocks import (
     TABLE_BYTES_PER_ROW,
     compute_block_seed,
@@ -31,7 +32,6 @@ from exactstream.index.shuffled.blocks import (
 from exactstream.index.shuffled.objects import BLOCK_TABLE_SUFFIX
 from exactstream.index.shuffled.partitions import PackedRows, RowGatherer, RowPartitions
 from exactstream.index.shuffled.tombstones import GroupObjects
-from exactstream.index.spool import SpooledFile, SpoolReader
 from exactstream.order.ragged import expand_ranges
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import compute_offsets, group_indices

@@ -14,8 +14,8 @@ from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.names import get_file_table_name
 from exactstream.errors import ConfigurationError
 from exactstream.index import IndexedFile
+from exactstream.index.deletion.row_id_lists import find_listed_rows
 from exactstream.index.file_table import decode_file_table
-from exactstream.index.row_id_lists import find_listed_rows
 from exactstream.index.subsets import select_subset
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.state import WHOLE_SUBSET

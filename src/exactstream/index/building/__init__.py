@@ -1,0 +1,1 @@
+"""The tasks and phases of a build, which `exactstream.index.build` starts."""

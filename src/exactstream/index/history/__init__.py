@@ -1,0 +1,1 @@
+"""Follows files and rows from one build to the next."""

@@ -1,0 +1,1 @@
+"""The hashes by which a row is recognized in another file."""

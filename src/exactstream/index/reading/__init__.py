@@ -1,0 +1,1 @@
+"""Opens an index, and reads its pages, blocks and rows."""
