@@ -74,7 +74,8 @@ class GroupCoordinator:
         if worker := self._workers.pop(link, None):
             worker.is_connected = False
             del self._workers_by_id[worker.worker_id]
-            self._hosted.pop(worker, None)
+            if self._hosted.pop(worker, None):
+                self.leadership.prepare_takeover()
             self._joins.remove_join(worker)
             self._relays.remove_owner(worker.worker_id)
             self.leadership.remove_worker(worker, now)

@@ -48,7 +48,8 @@ from exactstream.options import TimeoutOptions
 from exactstream.order.events import Message
 
 _TIMER_SECONDS = 0.1
-_FOLLOW_SECONDS = 1.0  # How often a standby reads the new records and segments.
+_FOLLOW_SECONDS = 0.5  # How often a standby reads the new records and segments.
+_STANDBY_SECONDS = 1.0  # How often the leader checks that it has standbys.
 _FENCE_SECONDS = 5.0
 _FINAL_ERRORS = (RolledBackError, RunSupersededError, CheckpointLocationLostError)
 
@@ -101,6 +102,11 @@ class Leadership:
 
     def add_group(self, group: PendingGroup) -> None:
         self._complete_groups.append(group)
+
+    def prepare_takeover(self) -> None:
+        """Another coordinator's host is gone. Its last writes are read before the next join."""
+        if not self.production:
+            self._check_time = -math.inf
 
     def record_position(self, item_number: int) -> None:
         self._host_item = item_number if item_number > 0 else self._host_item
@@ -197,7 +203,7 @@ class Leadership:
             for worker in self.servers.list_new_workers(self.group.production):
                 self._admit_server(worker, self.group, None)
         if self.group and now >= self._standby_time:
-            self._standby_time = now + _FOLLOW_SECONDS
+            self._standby_time = now + _STANDBY_SECONDS
             self._standbys.update_hosts([w for _, w in sorted(self.group.members.items())], now)
         if self.group and now >= self._status_time:
             self._write_status(self.group, self.group.create_status(now), now)
@@ -408,7 +414,7 @@ class Leadership:
         for worker in members.values():
             if worker.hello.is_departing:
                 production.move_splits_from(worker)
-        self._standby_time, self._check_time = now + _FOLLOW_SECONDS / 2, now
+        self._standby_time, self._check_time = now + _STANDBY_SECONDS / 2, now
         logger.info("Run %d starts at step %d on %d ranks", run_number, join.step, join.world_size)
 
     def _admit_server(self, worker: Worker, group: Group, logged_item: int | None) -> None:
