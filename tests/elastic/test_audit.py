@@ -115,6 +115,18 @@ def test_each_worker_passes_the_sample_once():
         audit.answer_probes(failing_numbers=[110])
 
 
+def test_takeover_checks_only_the_workers_that_have_not_passed():
+    audit = Audit(10, 20, 30)
+    audit.auditor.checked_worker_ids = {2, 3}
+    audit.auditor.handle_event(10, TransformNotice())
+    assert not audit.auditor.allows_commit
+    assert audit.answer_probes() == [20]
+    assert audit.auditor.allows_commit
+    assert not audit.auditor.are_samples_checked
+    assert audit.answer_probes() == [10]
+    assert audit.auditor.is_idle
+
+
 def test_rate_test_survives_the_loss_of_all_owners():
     audit = Audit(*range(10, 90, 10), 11)
     for number in (10, 11, 20):

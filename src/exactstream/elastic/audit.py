@@ -1,6 +1,7 @@
 """The checks of the transform while ownerships come and go. A "worker" is an ownership number."""
 
 from collections.abc import Callable, Iterator
+from itertools import chain
 from typing import NamedTuple
 
 from exactstream.coordination.auditor import Auditor, Probe
@@ -17,6 +18,11 @@ class _Owner(NamedTuple):
 
     def __str__(self) -> str:
         return f"worker {self.worker_id:x} (host {self.host_name!r})"
+
+
+def _is_repeated_sample(request: ProbeRequest) -> bool:
+    """Only the first worker's request asks for the rows' content."""
+    return request.is_sample and not request.needs_content
 
 
 class _OwnerRouter(FailureRouter):
@@ -70,12 +76,16 @@ class GroupAuditor(Auditor):
     """Each worker process passes the samples once, through any of its ownerships.
 
     An exception of any method ends the launch.
+
+    Attributes:
+        checked_worker_ids: Those that have passed the samples under an earlier leader.
     """
 
     def __init__(
         self, job: JobSettings, state: JobState, send_event: Callable[[int, AuditorEvent], None]
     ) -> None:
         super().__init__(job, state)
+        self.checked_worker_ids: set[int] = set()
         self._send_event = send_event
         self._owners: dict[int, _Owner] = {}
         self.router = _OwnerRouter(self._owners, self._request_ids, send_event)
@@ -84,11 +94,17 @@ class GroupAuditor(Auditor):
         # By worker ID, how many of them it has passed or been sent.
         self._sample_counts: dict[int, int] = {}
         self._sample_request_count = 0  # In `_pending`.
+        self._repeated_request_count = 0  # Those of them that repeat one of `_samples`.
 
     @property
     def are_samples_checked(self) -> bool:
         """Whether every current owner has passed the samples, so that its reports may be logged."""
         return not self._sample_request_count
+
+    @property
+    def allows_commit(self) -> bool:
+        """A commit needs no further worker's samples, since it has only logged items."""
+        return len(self._pending) == self._repeated_request_count
 
     @property
     def has_owners(self) -> bool:
@@ -116,7 +132,7 @@ class GroupAuditor(Auditor):
         for probe in self._take_probes(number):
             if numbers:
                 self._request_probe(numbers[-1], probe)
-            elif any(probe is sample for sample in self._samples):
+            elif _is_repeated_sample(probe.request):
                 self._sample_counts[worker_id] = 0
             else:
                 self._probe_first_worker(probe)
@@ -142,12 +158,14 @@ class GroupAuditor(Auditor):
 
     def _send_request(self, worker: int, request: ProbeRequest) -> None:
         self._sample_request_count += request.is_sample
+        self._repeated_request_count += _is_repeated_sample(request)
         if worker != _NO_OWNER:
             self._send_event(worker, request)
 
     def _take_probe(self, request_id: int) -> Probe:
         probe = super()._take_probe(request_id)
         self._sample_request_count -= probe.request.is_sample
+        self._repeated_request_count -= _is_repeated_sample(probe.request)
         return probe
 
     def _take_probes(self, number: int) -> list[Probe]:
@@ -155,7 +173,8 @@ class GroupAuditor(Auditor):
         return [self._take_probe(request_id) for request_id in request_ids]
 
     def _probe_first_worker(self, probe: Probe) -> None:
-        self._request_probe(next(iter(self._owners), _NO_OWNER), probe)
+        checked = (n for n, o in self._owners.items() if o.worker_id in self.checked_worker_ids)
+        self._request_probe(next(chain(checked, self._owners), _NO_OWNER), probe)
 
     def _probe_other_workers(self, first_worker: int, probe: Probe) -> None:
         self._samples.append(probe)
@@ -164,6 +183,8 @@ class GroupAuditor(Auditor):
             self._send_samples(worker_id)
 
     def _send_samples(self, worker_id: int) -> None:
+        if worker_id in self.checked_worker_ids:
+            return
         for probe in self._samples[self._sample_counts.get(worker_id, 0) :]:
             self._request_probe(self._numbers[worker_id][-1], probe)
         self._sample_counts[worker_id] = len(self._samples)

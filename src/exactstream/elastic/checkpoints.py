@@ -119,7 +119,7 @@ class GroupCheckpoints(CheckpointQuorum):
     @property
     def are_samples_stored(self) -> bool:
         """Whether steps may be delivered. A later skip needs the samples of changed functions."""
-        return self._are_samples_stored
+        return self._are_samples_stored or not self._auditor.has_owners  # As at the job's end.
 
     @property
     def oldest_item(self) -> int | None:
@@ -192,7 +192,7 @@ class GroupCheckpoints(CheckpointQuorum):
                 name, position_count = source.settings.name, sum(cursors.cursors)
                 self._auditor.check_checkpoint(name, source.epoch, position_count, bad_row_count)
         # After the job's end, no new ownership starts that could answer a probe.
-        return self._auditor.is_idle or (state.has_ended and not self._auditor.has_owners)
+        return self._auditor.allows_commit or (state.has_ended and not self._auditor.has_owners)
 
     def _commit_state(self, key: CheckpointKey, state: JobState, report: CursorReport) -> None:
         item_number, log = report.slot, self._get_log()

@@ -58,6 +58,7 @@ class Holding(Struct, frozen=True, array_like=True):
     start_item: int
     stop_item: int | None  # None: it also extends the log.
     phase_index: int  # The last one of which it knows.
+    has_passed_samples: bool = False  # Whether the worker has had a `Window` that says so.
 
 
 # From a worker.
@@ -351,6 +352,7 @@ class Window(Message, frozen=True):
     consumed_item: int  # The fastest consumer's position, from which the prefetch is measured.
     offer_stop_item: int
     step_item_count: int = 0  # What a consumer's next step needs.
+    has_passed_samples: bool = False  # The worker's transform has reproduced the sample rows.
 
 
 WorkerMessage = (

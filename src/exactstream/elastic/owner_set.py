@@ -180,11 +180,19 @@ class OwnerSet:
         self._send_message = send_message
         self._ownerships: dict[int, _Ownership] = {}
         self._window = Window(0, 0, 0)
+        self._has_passed_samples = False
         self._planner_progress = PhaseProgress(-1, 0)
 
     def list_holdings(self) -> list[Holding]:
         return [
-            Holding(number, o.split_ids, o.start_item, o.stop_item, o.follower.last_phase_index)
+            Holding(
+                number,
+                o.split_ids,
+                o.start_item,
+                o.stop_item,
+                o.follower.last_phase_index,
+                self._has_passed_samples,
+            )
             for number, o in self._ownerships.items()
         ]
 
@@ -205,6 +213,7 @@ class OwnerSet:
             # A grant after a rewind precedes the items that the same window has released.
             has_released = message.released_item > self._window.released_item
             self._window = message
+            self._has_passed_samples |= message.has_passed_samples
             for number, ownership in list(self._ownerships.items()):
                 ownership.release_items(message.released_item if has_released else 0)
                 self._apply_range(number, ownership)

@@ -109,6 +109,8 @@ class Production:
             is_in_log = min_item <= holding.start_item and last_item <= log.head_item
             is_needed = ownership.stop_bound > position.item_number
             if is_in_log and is_needed and not self.table.has_overlap(ownership):
+                if holding.has_passed_samples:
+                    self.auditor.checked_worker_ids.add(worker.worker_id)
                 self._add_ownership(ownership)
                 self._known_phase_index = max(self._known_phase_index, holding.phase_index)
 
@@ -120,7 +122,9 @@ class Production:
                 self.table.release_items(window.released_item)
                 self.offers.release_items(window.released_item)
             self.window = window
-            broadcast_message(self.table.list_owners(), window)
+            has_passed = bool(self.auditor.sampled_names) and self.auditor.are_samples_checked
+            message = replace(window, has_passed_samples=has_passed)
+            broadcast_message(self.table.list_owners(), message)
             self._send_progress()  # It shares the window's write.
         self.next_blocks.advance_to_item(position.item_number)
 
