@@ -132,7 +132,7 @@ def measure_format(name: str) -> list:
         decoder = msgspec.msgpack.Decoder(SlotReport)
         with _add_cpu_time(seconds, "coordinator"):
             for owner, message in enumerate(messages):
-                builder.add_report(owner, None, decoder.decode(message))
+                builder.add_report(owner, decoder.decode(message))
             segment = builder.create_segment(report.stop_item, planner.confirmed_round, [])
             sizes["segments"] += len(encode_object(msgspec.structs.replace(segment, snapshot=None)))
             log.add_segment(segment)

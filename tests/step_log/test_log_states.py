@@ -64,7 +64,7 @@ class LoggedJob(MemoryJob):
     def send_report(self, rank):
         if report := self.recorders[rank].take_report():
             report = msgspec.msgpack.decode(msgspec.msgpack.encode(report), type=SlotReport)
-            self.builder.add_report(rank, None, report)
+            self.builder.add_report(rank, report)
 
     def write_segment(self, max_item=sys.maxsize):
         stop_item = min(max_item, *(recorder.reported_item for recorder in self.recorders))

@@ -18,7 +18,9 @@ from exactstream import (
     list_checkpoints,
     roll_back_to_checkpoint,
 )
+from exactstream.checkpoint.lineage_store import LineageStore
 from exactstream.checkpoint.log import read_last_record
+from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.redaction import REDACTED_MESSAGE, redact_location
 from exactstream.checkpoint.skip_replay import SkipResolver
 from exactstream.cli import main
@@ -209,6 +211,10 @@ def test_retention_and_forks_keep_the_log_of_their_checkpoints(arguments, tmp_pa
     (lineage_id,) = {path.parent.name for path in list_segments(location)}
     assert lineage_id == positions[300]["lineage_id"]
     assert int(list_segments(location)[0].name) > 0
+    store = open_store(location)
+    manifest = read_manifest(store, get_latest_entry(location))
+    with pytest.raises(CheckpointError, match="has expired"):  # It must not pass for a new lineage.
+        LineageStore(store, lineage_id, manifest.settings, manifest.state).read_log()
     oldest = list_checkpoints(location)[0]
     fork_checkpoint(location, oldest.checkpoint_id, tmp_path / "fork")
     roll_back_to_checkpoint(location, oldest.checkpoint_id)

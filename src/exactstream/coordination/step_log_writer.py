@@ -87,7 +87,7 @@ class StepLogWriter:
         if rank < len(self._reported_counts) and not self.error:  # Replicas repeat the reports.
             self._reported_counts[rank] = report.stop_item
             if self._builder:
-                self._builder.add_report(rank, None, report)
+                self._builder.add_report(rank, report)
             else:
                 self._early_reports.append((rank, report))
 
@@ -172,7 +172,7 @@ class StepLogWriter:
         self._logged_phases += map(log.get_phase, range(index + 1, log.last_phase_index + 1))
         self.log, self._builder = log, SegmentBuilder(log, lineage.item_number)
         for rank, report in self._early_reports:
-            self._builder.add_report(rank, None, report)
+            self._builder.add_report(rank, report)
         self._early_reports.clear()
 
     def _add_segments(self, log: StepLog, own: Segment, stored: list[Segment]) -> None:

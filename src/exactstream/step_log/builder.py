@@ -6,7 +6,6 @@ import numpy as np
 
 from exactstream.order.events import SlotReport
 from exactstream.order.item_changes import MATRIX_WIDTHS, ItemChanges, create_changes
-from exactstream.order.shuffle import IntArray
 from exactstream.step_log.log import StepLog
 from exactstream.step_log.reports import LoggedPhase
 from exactstream.step_log.segments import SNAPSHOT_INTERVAL, Segment, encode_matrix
@@ -21,8 +20,7 @@ class SegmentBuilder:
         self._first_item = first_item
         self._reports: dict[int, deque[SlotReport]] = {}  # By owner. Empty ones are omitted.
 
-    def add_report(self, owner: int, split_ids: IntArray | None, report: SlotReport) -> None:
-        """Add an owner's next report. It needs no `split_ids`, since items determine splits."""
+    def add_report(self, owner: int, report: SlotReport) -> None:
         if any(report.matrices) or report.bad_rows:
             reports = self._reports.setdefault(owner, deque())
             while reports and reports[-1].start_item >= report.start_item:  # It is repeated.

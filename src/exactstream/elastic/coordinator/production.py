@@ -149,7 +149,7 @@ class Production:
                 self.offers.add_offer(ownership, message)
             elif isinstance(message, SlotReport):
                 if ownership.stop_item is None:
-                    self._builder.add_report(ownership.number, None, message)
+                    self._builder.add_report(ownership.number, message)
                     ownership.reported_item = message.stop_item
             elif isinstance(message, Progress):
                 self._planner.check_progress(message)
