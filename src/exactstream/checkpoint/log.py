@@ -96,6 +96,11 @@ def read_log_end(store: Store, known: LogRecord | None) -> LogRecord | None:
     return _probe_last_record(store, known.number + 1) or read_last_record(store)
 
 
+def poll_last_record(store: Store) -> LogRecord | None:
+    """Like `read_last_record` with a few requests, but a damaged log can look shorter."""
+    return _search_last_record(store, _read_hint(store) or 0)
+
+
 def confirm_new_location(store: Store) -> None:
     """Repeat `read_last_record` before the first record, if an error page can pass its checks."""
     with write_listing_probe(store) as has_probe:
@@ -170,10 +175,13 @@ def _check_continuity(store: Store, previous: LogRecord, record: LogRecord) -> N
 def _list_last_record(store: Store, min_number: int) -> LogRecord | None:
     listed = (info.name.rpartition("/")[2] for info in store.list_objects(names.LOG_DIRECTORY))
     number = max([min_number, *(int(name) for name in listed if name.isdecimal())])
-    last = read_record(store, number) if number else None
-    # A listing can be stale, and a run can append several records during each request. The search
-    # finds a record whose successor was absent during this call, in logarithmic time.
-    stride = 1
+    # A listing can be stale, and a run can append several records during each request.
+    return _search_last_record(store, number)
+
+
+def _search_last_record(store: Store, number: int) -> LogRecord | None:
+    """Find a record whose successor was absent during this call, in logarithmic time."""
+    last, stride = read_record(store, number) if number else None, 1
     while following := find_record(store, number + stride):
         last, number, stride = following, number + stride, 2 * stride
     while stride := stride // 2:

@@ -11,7 +11,7 @@ import secrets
 import xxhash
 from msgspec import Struct
 
-from exactstream.checkpoint.log import read_last_record
+from exactstream.checkpoint.log import poll_last_record
 from exactstream.storage import Store
 
 SECRET_NAME = "coordinators/secret"
@@ -48,7 +48,7 @@ def open_launch(store: Store) -> Launch:
         launch_id = xxhash.xxh3_64_hexdigest(os.fsencode(f"run {run_id}"))
     else:
         # Unlike the record's number, its writer stays the same while an earlier run still commits.
-        writer_id = record.writer_id if (record := read_last_record(store)) else ""
+        writer_id = record.writer_id if (record := poll_last_record(store)) else ""
         launch_id = parse_launch_id(writer_id) or xxhash.xxh3_64_hexdigest(writer_id.encode())
     return Launch(launch_id, hmac.digest(_read_secret(store), launch_id.encode(), "sha256").hex())
 

@@ -126,7 +126,7 @@ class MemberSession:
             previous.end(GroupError(f"this worker has joined group {request.group_id} since"))
             self._earlier_memberships += [previous] * previous.awaits_outcomes
         for entry in self._coordinators.links.values():
-            entry.send_ping(self._create_ping(), now)
+            self._start_join_pings(self._join, entry, now)
         self._find_coordinator(self._join, now)
 
     def serve_splits(
@@ -185,7 +185,7 @@ class MemberSession:
         link.send_message(hello)
         if self._join:
             link.send_message(self._join)
-            entry.send_ping(self._create_ping(), now)
+            self._start_join_pings(self._join, entry, now)
 
     def remove_link(self, link: Link, reason: str, now: float) -> None:
         if entry := self._coordinators.find_link(link):
@@ -199,7 +199,7 @@ class MemberSession:
     def receive_message(self, link: Link, message: Message, now: float) -> None:
         if not (entry := self._coordinators.find_link(link)):
             return
-        entry.unanswered_time = math.inf
+        entry.unanswered_time, entry.has_received = math.inf, True
         is_leader = entry.address == self._coordinators.leader
         if self._server and is_leader:
             self._server.receive_time = now
@@ -225,6 +225,7 @@ class MemberSession:
         elif isinstance(message, SettingsRequest):
             link.send_message(replace(self._coordinators.hello, settings=self._settings))
         elif isinstance(message, Pong):
+            entry.has_stall |= message.stall is not None
             self.awaited = message.awaited or ("" if is_leader else self.awaited)
             self.pong = message if is_leader else self.pong
         elif is_leader:
@@ -281,6 +282,12 @@ class MemberSession:
     def _create_ping(self) -> Ping:
         return Ping(self._item_number, self.own_stall)
 
+    def _start_join_pings(self, join: GroupJoin, entry: CoordinatorLink, now: float) -> None:
+        """Only the fallback's host needs an answer at once. The others' would delay the start."""
+        entry.ping_time = now
+        if join.rank == join.replica_index == 0:
+            entry.send_ping(self._create_ping(), now)
+
     def _send_pings(self, now: float) -> None:
         coordinators, membership = self._coordinators, self._membership
         interval = (
@@ -296,7 +303,9 @@ class MemberSession:
         ids.update(earlier.coordinator_id for earlier in self._earlier_memberships)
         for coordinator_id, entry in coordinators.links.items():
             if (self._join or coordinator_id in ids) and now - entry.ping_time >= interval:
-                entry.send_ping(self._create_ping(), now)
+                if self._join or self.own_stall or entry.needs_ping:
+                    entry.send_ping(self._create_ping(), now)
+                entry.ping_time, entry.has_sent, entry.has_received = now, False, False
 
     def _find_coordinator(self, join: GroupJoin, now: float) -> None:
         """Search the store, and on rank 0 host a fallback, if the join may lack a coordinator."""

@@ -20,9 +20,17 @@ class CoordinatorLink:
     listed_addresses: list[CoordinatorAddress] = field(default_factory=list)
     ping_time: float = -math.inf
     unanswered_time: float = math.inf  # Of the oldest ping after the last received message.
+    has_sent: bool = False  # Since `ping_time`. Traffic in both directions replaces a ping.
+    has_received: bool = False
+    has_stall: bool = False  # In the last ping or its answer. Only another ping clears it.
+
+    @property
+    def needs_ping(self) -> bool:
+        return self.has_stall or not (self.has_sent and self.has_received)
 
     def send_ping(self, ping: Ping, now: float) -> None:
         self.ping_time, self.unanswered_time = now, min(self.unanswered_time, now)
+        self.has_stall = ping.stall is not None
         self.link.send_message(ping)
 
     def is_responsive(self, now: float) -> bool:
@@ -63,6 +71,7 @@ class CoordinatorLinks:
     def send_message(self, coordinator_id: str, message: Message) -> None:
         if entry := self.links.get(coordinator_id):
             entry.link.send_message(message)
+            entry.has_sent = True
 
     def broadcast_message(self, message: Message, excluded_id: str = "") -> None:
         """The leader, which probably leads the next group too, gets it first."""

@@ -1,5 +1,6 @@
 """The workers that are connected to a coordinator, and the groups that they ask to join."""
 
+import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
@@ -17,6 +18,7 @@ from exactstream.errors import GroupError
 from exactstream.metrics import Stall
 from exactstream.order.events import Message
 
+_DESCRIPTION_SECONDS = 0.1
 _MAX_FAILED_GROUP_COUNT = 64
 
 
@@ -73,7 +75,8 @@ class PendingGroup:
     joins: dict[int, tuple[Worker, GroupJoin]] = field(default_factory=dict)
     position: Position | None = None
     has_requested_host: bool = False
-    _missing_description: str | None = None
+    _missing_description: str = ""
+    _description_time: float = -math.inf
 
     @property
     def is_complete(self) -> bool:
@@ -101,8 +104,10 @@ class PendingGroup:
         ]
         return min(hosted)[-1] if hosted else None
 
-    def describe_missing(self) -> str:
-        if self._missing_description is None:
+    def describe_missing(self, now: float) -> str:
+        """This takes a pass over the group, and each member asks, so the answer can be stale."""
+        if now >= self._description_time + _DESCRIPTION_SECONDS:
+            self._description_time = now
             missing = set(range(self.member_count)) - self.joins.keys()
             ranks = sorted({index % self.first_join.world_size for index in missing})
             self._missing_description = f"rank{'s' * (len(ranks) > 1)} {format_ranks(ranks):.400}"
@@ -126,12 +131,10 @@ class PendingGroup:
             hosts = f"{self.joins[index][0].hello.host_name} and {worker.hello.host_name}"
             raise GroupError(f"{prefix} two workers have rank={join.rank}, on {hosts}")
         self.joins[index], self.position = (worker, join), self.position or join.position
-        self._missing_description = None
 
     def remove_join(self, worker: Worker, join: GroupJoin) -> None:
         if self.joins.get(index := _get_member_index(join), (None,))[0] is worker:
             del self.joins[index]
-            self._missing_description = None
 
     def fail_joins(self, error: BaseException) -> None:
         for worker in self.list_waiting_workers().values():
@@ -200,7 +203,7 @@ class JoinTable:
         self.complete_groups.pop(group_id, None)
         return self._groups.pop(group_id)
 
-    def describe_awaited(self, join: GroupJoin) -> str:
+    def describe_awaited(self, join: GroupJoin, now: float) -> str:
         if not (group := self._groups.get(join.group_id)):
             return "the checkpoint location"
-        return "a coordinator" if group.is_complete else group.describe_missing()
+        return "a coordinator" if group.is_complete else group.describe_missing(now)
