@@ -21,7 +21,7 @@ SCHEDULES = {
     "kill:16:coordinators return:16",
     "lost-time": "none abort kill join notice join kill:8:leader join pause:8:leader join "
     "kill:640 join:640 kill:640:coordinators join:640",
-    "epoch-2048": "kill join:1032 pause:8:leader kill:zone notice:zone kill:480 return:640 "
+    "epoch-2048": "kill join:1032 pause:8:leader kill:zone notice:zone kill:296 return:640 "
     "notice:8:leader pause:zone return:zone kill:8:leader join notice:16 return:256 kill",
     "epoch-1024": "kill notice:zone return:zone pause:8:leader kill:616 return:632 notice "
     "kill:8:leader pause:zone return:zone kill join notice:8:leader kill:zone return:zone",
