@@ -11,12 +11,13 @@ import secrets
 from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from exactstream.coordination.messages import RunSettings
 from exactstream.coordination.transport.address import create_address, open_coordinator_socket
 from exactstream.coordination.transport.event_loop import SupervisedLoop
 from exactstream.coordination.transport.log_transfer import LogSender
+from exactstream.elastic.group_log import GroupLog
 from exactstream.elastic.launch import Launch
 from exactstream.elastic.messages import CoordinatorAddress
 from exactstream.elastic.transport.publisher import AddressPublisher
@@ -40,7 +41,7 @@ class HostSettings(NamedTuple):
     options: LoaderOptions
     store: Store
     launch: Launch
-    create_group_log: Callable[[], Any]
+    create_group_log: Callable[[], GroupLog]
     supersede: bool
     context: ProcessContext
 

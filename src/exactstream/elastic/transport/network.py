@@ -11,6 +11,7 @@ from exactstream.coordination.messages import RunSettings
 from exactstream.coordination.transport.address import open_exchange_socket
 from exactstream.coordination.transport.event_loop import SupervisedLoop
 from exactstream.coordination.transport.lookup import Backoff
+from exactstream.elastic.group_log import GroupLog
 from exactstream.elastic.launch import Launch
 from exactstream.elastic.links import MemberListener
 from exactstream.elastic.messages import CoordinatorAddress
@@ -109,7 +110,7 @@ class ElasticNetwork:
         options: LoaderOptions,
         checkpoint_store: Store,
         launch: Launch,
-        create_group_log: Callable[[], Any],
+        create_group_log: Callable[[], GroupLog],
         fail: Callable[[BaseException], None],
         supersede: bool = False,
     ) -> None:
