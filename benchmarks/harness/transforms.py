@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+import time
 from array import array
 from collections.abc import Callable
 from functools import cache
@@ -46,6 +47,19 @@ def _hash_text(text: str) -> array:
             word_id = (word_id * 31 + ord(character)) % 50_021
         word_ids.append(word_id)
     return word_ids
+
+
+def create_sleeping_tokenizer(row_seconds: float, megabyte_seconds: float) -> Callable:
+    deadline = 0.0
+
+    def tokenize_row(row):
+        nonlocal deadline
+        seconds = row_seconds + megabyte_seconds * len(row["text"]) / 1e6
+        deadline = max(deadline, time.monotonic() - 0.002) + seconds  # It makes up for late wakes.
+        time.sleep(max(0, deadline - time.monotonic()))
+        return array("i", [row["uid"]]) * (len(row["text"]) // 4)
+
+    return tokenize_row
 
 
 def prepare_environment(transform_name: str | None, directory: Path) -> dict[str, str]:

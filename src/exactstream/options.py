@@ -248,9 +248,10 @@ class TransformOptions:
     Attributes:
         thread_count: Threads, for a `TransformFactory` that releases the GIL. A plain callable gets
             one, unless it runs in this process.
-        process_count: By default, or with 1, the transform runs in one child process. More add a
-            pool, for a transform that needs several cores. With 0, it runs in threads of this
-            process, together with reading and packing, and what it shares must be thread-safe.
+        process_count: By default, the transform runs in one child process, and a factory's gets
+            more if it cannot keep up, within this worker's cores. A positive value
+            fixes their number. With 0, it runs in threads of this process, together with reading
+            and packing, and what it shares must be thread-safe.
         batch_size: If set, the transform maps a list of up to this many rows to a list of results.
             The rows of a call that raises are transformed again one at a time.
         with_context: Whether the transform also receives a `RowContext` (or a list of them).
@@ -262,9 +263,9 @@ class TransformOptions:
             are positive.
     """
 
-    # A pool multiplies the rate of a CPU-bound transform. It is off because one core exceeds the
-    # few rows per second of a pretraining rank, and processes add start-up time to each resume.
-    # Use one when `get_metrics()` shows stall. See journal/transforms.md.
+    # A fixed pool multiplies the rate of a CPU-bound transform. It is off because one core exceeds
+    # the few rows per second of a pretraining rank, and processes add start-up time to each resume.
+    # Use one if `get_metrics()` shows stall with a plain callable. See journal/transform-pool.md.
     thread_count: int = 0
     process_count: int | None = None
     batch_size: int | None = None
@@ -284,6 +285,11 @@ class TransformOptions:
                 f"set only one of thread_count={self.thread_count} and "
                 f"process_count={self.process_count}"
             )
+
+    @property
+    def is_pool_automatic(self) -> bool:
+        """Whether a factory gets more processes if its transform cannot keep up."""
+        return self.process_count is None and not self.thread_count
 
     @property
     def pool_size(self) -> int:

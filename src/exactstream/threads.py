@@ -150,6 +150,8 @@ class DaemonThreadPool:
                 self._waiting_tasks.append(task)
                 return future
             self._unstarted_count -= 1
+            self._waiting_tasks.append(task)
+            task = self._waiting_tasks.popleft()  # After `add_threads`, an earlier one can wait.
         self._create_thread().put(task)
         return future
 
@@ -158,6 +160,11 @@ class DaemonThreadPool:
         with self._lock:
             self._is_closed = True
             self.end_idle_threads()
+
+    def add_threads(self, count: int) -> None:
+        """Raise `thread_count`. The new threads start at the next submissions."""
+        with self._lock:
+            self._unstarted_count += count
 
     def end_idle_threads(self) -> None:
         with self._lock:

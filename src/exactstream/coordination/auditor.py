@@ -188,6 +188,10 @@ class Auditor(ABC):
 
     def _distribute_sample(self, request: ProbeRequest, worker: int, report: ProbeReport) -> None:
         """Pass the rows that the first worker has read to all others, which then need no read."""
+        if report.has_only_long_rows:
+            self.samples = {request.source: [], **self.samples}
+            self._finish_sample(request.source)
+            return
         if request.row_ids and not report.outcomes:  # All rows of the stored sample are excluded.
             self._request_sample(request.source, [])
             return
@@ -206,15 +210,18 @@ class Auditor(ABC):
         origin = "in the run that saved the checkpoint" if is_stored else first_origin
         check_sample = partial(self._check_sample, request.source, origin)
         check_sample(CHANGED_TRANSFORM_REMEDY, worker, report)
-        self.sampled_names.add(request.source)
-        for epoch in self._deferred_rate_tests.pop(request.source, [])[-1:]:
-            self._start_rate_test(request.source, epoch)
+        self._finish_sample(request.source)
         row_ids = [outcome.row_id for outcome in report.outcomes]
         request = replace(request, row_ids=row_ids, content=report.content, needs_content=False)
         self._probe_other_workers(worker, Probe(request, partial(check_sample, _WORKER_REMEDY)))
         if all(outcome.error_type or outcome.is_filtered for outcome in report.outcomes):
             self._incomplete_samples.add(request.source)
             self._complete_sample(request.source)
+
+    def _finish_sample(self, source: str) -> None:
+        self.sampled_names.add(source)
+        for epoch in self._deferred_rate_tests.pop(source, [])[-1:]:
+            self._start_rate_test(source, epoch)
 
     def _check_earlier_tokens(self, source: str, first_origin: str, report: ProbeReport) -> None:
         """A filter can reject a row or make it bad, but gives no other tokens for a good row."""

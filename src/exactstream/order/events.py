@@ -146,6 +146,7 @@ class ProbeReport(Message, frozen=True):
     outcomes: list[RowOutcome]
     example: str = ""  # The traceback of a bad row.
     content: RowContent = RowContent()
+    has_only_long_rows: bool = False  # The rows of a sample were too long to be transformed.
 
 
 class ProbeFailure(Message, frozen=True):

@@ -36,12 +36,13 @@ from exactstream.transform.executor import TransformPool
 from exactstream.transform.factory_pickle import pickle_factories
 from exactstream.transform.fork_process import TransformFork
 from exactstream.transform.pillow_settings import read_pillow_settings
+from exactstream.transform.pool_growth import choose_max_size
 from exactstream.transform.pool_process import start_factory_process
 
 # Which replicas share a machine is known only after the join. Those that are likely to be the first
 # on theirs start a process before that.
 _USUAL_LOCAL_REPLICA_COUNT = 8
-_MAX_RESIDENT_PICKLE_BYTES = 16 << 20
+_MAX_RESIDENT_PICKLE_BYTES = 16 << 20  # A pool that may grow keeps the pickle in its process.
 
 logger = logging.getLogger(__name__)
 
@@ -88,6 +89,8 @@ class PipelineLauncher:
         self._uses_process = is_supported and (caller is not None or replica_count > 1)
         if caller and (is_supported or process_count):
             self._pickled_caller = pickle_factories(caller) or b""
+        has_small_pickle = 0 < len(self._pickled_caller) <= _MAX_RESIDENT_PICKLE_BYTES
+        self._can_grow = options.transform.is_pool_automatic and has_small_pickle
         needs_forks = caller and not self._pickled_caller
         if needs_forks and self._uses_process and options.transform.thread_count > 1:
             # Its threads would share a tokenizer's settings, and its forks would share no lock.
@@ -112,6 +115,9 @@ class PipelineLauncher:
         except BaseException:
             self.close()
             raise
+
+    def estimate_max_pool_size(self) -> int:
+        return choose_max_size() if self._can_grow else max(1, self._options.transform.pool_size)
 
     def start_pipeline(
         self,
@@ -253,4 +259,4 @@ class PipelineLauncher:
             with fork.open_connection() as connection:
                 link.send_message("add_fork", files=[connection])
         if self._pickled_caller or self._forks:
-            link.send_message("load_transform", self._pickled_caller, options)
+            link.send_message("load_transform", self._pickled_caller, options, self._can_grow)

@@ -47,6 +47,7 @@ from exactstream.transform.failure_classifier import (
     create_row_context,
 )
 from exactstream.transform.failures import Failure, FailureKind, describe_decode_error
+from exactstream.transform.pool_growth import GrowthTrigger
 
 _MAX_CALL_ROWS = 256
 _CALLS_PER_EXECUTOR = 4  # More calls shorten the wait for the last one; fewer cost less to send.
@@ -63,6 +64,7 @@ class _StartedTask:
     offsets: IntArray  # Of the rows that were decoded without an error.
     decode_errors: dict[int, Exception] = field(default_factory=dict)
     seconds: float = 0.0
+    call_seconds: list[float] = field(default_factory=list)  # Of those that the pool runs.
     stored_tokens: TokenRows | None = None  # For the rows that are packed without decoding.
     # For consecutive parts of `offsets`.
     results: list[TransformResult | Future[TransformResult]] = field(default_factory=list)
@@ -161,6 +163,7 @@ class RowProcessor:
         self._pool = pool
         self._settings = settings
         self._recorder = recorder
+        self._growth_trigger = GrowthTrigger()
         self._started_tasks: deque[_StartedTask] = deque()
         self.gate: ConfirmationGate[_EvaluatedTask] = ConfirmationGate(self, send_event)
         self._needs_confirmation = pipeline.has_peers
@@ -190,6 +193,7 @@ class RowProcessor:
         """Decode the rows, and transform them or submit them to the pool, which calls `notify`."""
         if pool := self._pool:
             pool.wait_until_loaded()  # A factory can change how images are decoded.
+            pool.record_demand(self._growth_trigger, self._scheduler.count_spare_steps())
         start_time = time.monotonic()
         started, rows = self._decode_rows(task)
         if pool is None or not rows:
@@ -201,7 +205,7 @@ class RowProcessor:
             size = max(size, pool.options.batch_size or 1)
             for part in (slice(start, start + size) for start in range(0, len(rows), size)):
                 call = self._create_call(started, rows[part], started.offsets[part])
-                started.results.append(future := pool.submit_task(call))
+                started.results.append(future := pool.submit_task(call, started.call_seconds))
                 if notify:
                     future.add_done_callback(notify)
         started.seconds = time.monotonic() - start_time
@@ -311,6 +315,8 @@ class RowProcessor:
                 started.offsets.item(len(results) + i): f for i, f in part_failures.items()
             }
             results = results + part if results else part
+        if self._pool and self._pool.size:
+            started.seconds = max(started.seconds, sum(started.call_seconds) / self._pool.size)
         sample = [value for value in results if value is not None] if self._has_filters else results
         sample = sample[:: len(sample) // _SAMPLED_RESULT_COUNT + 1]
         row_bytes = sum(map(estimate_object_bytes, sample)) / max(1, len(sample))

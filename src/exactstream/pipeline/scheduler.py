@@ -116,6 +116,11 @@ class Scheduler:
     def is_waiting_for_planner(self) -> bool:
         return not self._has_demands and self.sequencer.is_waiting_for_planner
 
+    def count_spare_steps(self) -> int:
+        """Count the steps, beyond the required ones, that need no further row of this rank."""
+        unconfirmed_count = self.sequencer.count_unconfirmed_slots() // self._get_batch_size()
+        return self._count_queued_steps() + unconfirmed_count - REQUIRED_STEP_COUNT
+
     def measure_prefetch(self) -> tuple[int, float]:
         """Return the rank's items that are in memory but in no step, and their bytes."""
         buffer, plan = self.sequencer.buffer, self._plan
@@ -243,7 +248,6 @@ class Scheduler:
     def take_reads(self, now: float) -> Iterator[ReadRequest]:
         """Yield the reads to start now, the most urgent first."""
         plan, depth, sequencer = self._plan, self._depth, self.sequencer
-        queued_step_count = self._count_queued_steps()
         demanded_deadline = plan.demand_deadline if self._has_untaken_demands else -1
         result_count = (self._result_item - self._consumed_item_count) * self._rank_share
         memory, batch_size = self._limits.memory, self._get_batch_size()
@@ -252,7 +256,7 @@ class Scheduler:
             plan.budget_bytes, open_bytes + plan.page_byte_count + result_count * self.item_bytes
         )
         # Steps that wait only for other ranks make none of this rank's reads urgent.
-        ready_step_count = queued_step_count + sequencer.count_unconfirmed_slots() // batch_size
+        ready_step_count = self.count_spare_steps() + REQUIRED_STEP_COUNT
         is_required = ready_step_count <= REQUIRED_STEP_COUNT or self._lacks_offers
         is_required |= self._has_new_positions
         is_offer_blocked = self._lacks_offers and not sequencer.count_unconfirmed_slots()

@@ -150,14 +150,18 @@ class _PipelineServer:
 
         self._unused_forks.append(TransformProcess(link, describe_exit, link.close))
 
-    def load_transform(self, pickled_caller: bytes, options: TransformOptions) -> None:
+    def load_transform(
+        self, pickled_caller: bytes, options: TransformOptions, can_grow: bool
+    ) -> None:
         """Without `pickled_caller`, the forks run the transform."""
         transform: bytes | Callable[[], TransformProcess] = pickled_caller
+        start_process = partial(start_factory_process, pickled_caller, self._pillow_settings)
         if not pickled_caller:
             transform = self._unused_forks.popleft
         elif (options.process_count or 0) > 1:
-            transform = partial(start_factory_process, pickled_caller, self._pillow_settings)
-        self._pool = ChildPool(transform, options, CallTable(options, self._call_memory))
+            transform = start_process
+        calls = CallTable(options, self._call_memory)
+        self._pool = ChildPool(transform, options, calls, start_process if can_grow else None)
         pillow_setup_hooks.insert(0, self._pool.load_pillow_settings)
 
     def start_pipeline(

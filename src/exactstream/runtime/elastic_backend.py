@@ -121,7 +121,7 @@ class ElasticBackend(LoaderBackend):
         if self.run.group:
             raise ConfigurationError("serve_splits needs a loader that has not called join_group")
         if weight is None:
-            return max(1, self.resources.options.transform.pool_size)
+            return self.resources.launcher.estimate_max_pool_size()
         return check_number("weight", weight, 0.001, 1e6)
 
     def wait_until_started(self) -> None:

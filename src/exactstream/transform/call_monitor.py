@@ -20,6 +20,7 @@ from exactstream.options import TransformOptions
 from exactstream.reading.source_rows import describe_row
 from exactstream.threads import DaemonThreadPool
 from exactstream.transform.caller import LOADING_INDEX, RowKeys
+from exactstream.transform.pool_growth import MAX_GROWN_SIZE
 
 _RECORD_BYTES = 1 << 20  # For 16 bytes per row of a task. Only written pages take memory.
 _HEADER_BYTES = 40
@@ -97,7 +98,8 @@ class CallTable:
     """A `CallRecord` for each thread of a pool. Pass `memory` to open another process's table."""
 
     def __init__(self, options: TransformOptions, memory: SharedMemory | None = None) -> None:
-        self.memory = memory or SharedMemory.create(max(1, options.pool_size) * _RECORD_BYTES)
+        record_count = MAX_GROWN_SIZE if options.is_pool_automatic else max(1, options.pool_size)
+        self.memory = memory or SharedMemory.create(record_count * _RECORD_BYTES)
         offsets = range(0, self.memory.byte_count, _RECORD_BYTES)
         self.records = [CallRecord(self.memory, offset) for offset in offsets]
 

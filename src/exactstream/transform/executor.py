@@ -1,10 +1,10 @@
 """Runs transform tasks in threads of this process, or in other processes."""
 
 import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from contextlib import contextmanager
-from functools import partial
 
 from exactstream.errors import TransformError
 from exactstream.options import TransformOptions
@@ -17,6 +17,7 @@ from exactstream.transform.caller import (
     TransformResult,
     TransformTask,
 )
+from exactstream.transform.pool_growth import GrowthTrigger
 from exactstream.transform.pool_process import TransformProcess
 from exactstream.transform.results import load_result
 
@@ -59,11 +60,26 @@ class TransformPool:
     def wait_until_loaded(self) -> None:
         """A pool that loads the transform in the background waits for that here."""
 
-    def submit_task(self, task: TransformTask) -> Future[TransformResult]:
-        return self._threads.submit_task(partial(self._run_in_this_thread, task))
+    def record_demand(self, trigger: GrowthTrigger, lead_count: int) -> None:
+        """A pipeline starts a task, and has `lead_count` spare steps. A pool can then grow."""
 
-    def run_task(self, task: TransformTask) -> TransformResult:
-        return self.submit_task(task).result()
+    def submit_task(
+        self, task: TransformTask, durations: list[float] | None = None
+    ) -> Future[TransformResult]:
+        """The task appends its seconds to `durations`."""
+
+        def run_task() -> TransformResult:
+            start_time, result = time.monotonic(), self._run_in_this_thread(task)
+            if durations is not None:
+                durations.append(time.monotonic() - start_time)
+            return result
+
+        return self._threads.submit_task(run_task)
+
+    def run_task(
+        self, task: TransformTask, durations: list[float] | None = None
+    ) -> TransformResult:
+        return self.submit_task(task, durations).result()
 
     def sum_process_nanoseconds(self) -> int:
         """Return the CPU time of the pool's processes."""
@@ -109,7 +125,7 @@ class TransformPool:
     def _run_in_this_thread(self, task: TransformTask) -> TransformResult:
         with self._record_task(task.row_keys) as record:
             try:
-                if isinstance(self._caller, TransformCaller):
+                if isinstance(self._caller, TransformCaller) and record not in self._processes:
                     return self._get_thread_caller(record).transform_rows(task, record.progress)
                 values, failures = self._get_process(record).transform_rows(task)
             except TransformError as error:

@@ -108,9 +108,11 @@ class FailureClassifier:
         if not self.first_accepted_id.done():
             self.first_accepted_id.set_result(row_id)
 
-    def transform_rows(self, rows: Sequence[SourceRow]) -> TransformResult:
+    def transform_rows(
+        self, rows: Sequence[SourceRow], durations: list[float] | None = None
+    ) -> TransformResult:
         """Call the transform once per row, in order, in a single thread or process."""
-        values, failures = self.pool.run_task(self._create_task(rows))
+        values, failures = self.pool.run_task(self._create_task(rows), durations)
         return values, {i: f.apply_declarations(self._accepted_errors) for i, f in failures.items()}
 
     def _create_task(self, rows: Sequence[SourceRow]) -> TransformTask:

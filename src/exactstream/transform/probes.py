@@ -1,6 +1,7 @@
 """A worker's answers to `ProbeRequest`: read these rows, transform them, report the outcomes."""
 
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -12,10 +13,11 @@ from exactstream.order.events import ProbeReport, ProbeRequest, RowContent
 from exactstream.order.state import RowOutcome
 from exactstream.order.token_fields import TOKEN_FIELD
 from exactstream.reading.source_rows import SourceRow, decode_content, encode_content, read_rows
+from exactstream.transform.caller import TransformResult
 from exactstream.transform.confirmation import is_self_contained, load_failed_rows
 from exactstream.transform.digests import compute_value_digest
 from exactstream.transform.failure_classifier import FailureClassifier, RowResult
-from exactstream.transform.failures import FILTERED, FailureKind, describe_decode_error
+from exactstream.transform.failures import FILTERED, Failure, FailureKind, describe_decode_error
 
 _MAX_CANDIDATE_COUNT = 256
 _MAX_CANDIDATE_BLOCK_COUNT = 4
@@ -23,6 +25,9 @@ _MIN_SAMPLE_COUNT = 2
 _MAX_SAMPLE_COUNT = 32
 _MAX_SAMPLE_ROW_BYTES = 4 << 10
 _MAX_SAMPLE_BYTES = 16 << 10  # Every worker receives and transforms this much per source.
+# Of a sample whose rows exceed the limits above. A tokenizer takes about a second for this much.
+_MAX_LONG_SAMPLE_BYTES = 1 << 20
+_EXPENSIVE_ROW_SECONDS = 0.1
 _MAX_EXAMPLE_LENGTH = 4000
 
 
@@ -57,7 +62,9 @@ def answer_probe(
     compute_digest: Callable[[Any], int],
 ) -> ProbeReport:
     """Transform `rows`, on the prefetch thread. A row with an environment error has no outcome."""
-    results = _classify_rows(rows, classifier)
+    if request.is_sample and rows and not (rows := _drop_long_rows(rows)):
+        return ProbeReport(request.request_id, [], has_only_long_rows=True)
+    results = _classify_rows(rows, classifier, is_sample=request.is_sample)
     if request.is_sample and classifier:
         if not request.row_ids and all(v.failure not in (None, FILTERED) for v in results.values()):
             good_row = classifier.find_good_row(request.epoch, may_be_filtered=True)
@@ -130,13 +137,35 @@ def choose_sample(index: Index) -> list[SourceRow]:
     return sample[:_MAX_SAMPLE_COUNT]
 
 
+def _drop_long_rows(rows: list[SourceRow]) -> list[SourceRow]:
+    kept = sorted(rows, key=lambda row: row.byte_count)
+    while sum(row.byte_count for row in kept if not row.decode_error) > _MAX_LONG_SAMPLE_BYTES:
+        kept.pop()
+    return [row for row in rows if row in kept]
+
+
 def _compute_token_digest(value: Any) -> int:
     has_fields = type(value) is np.ndarray and TOKEN_FIELD in (value.dtype.names or ())
     return compute_value_digest(value[TOKEN_FIELD]) if has_fields else 0
 
 
+def _transform_sample(classifier: FailureClassifier, rows: list[SourceRow]) -> TransformResult:
+    """Stop after the first rows if the transform is expensive, and has accepted all of them."""
+    values, failures, durations = list[Any](), dict[int, Failure](), list[float]()
+    for part in filter(
+        None, [*([row] for row in rows[:_MIN_SAMPLE_COUNT]), rows[_MIN_SAMPLE_COUNT:]]
+    ):
+        is_complete = len(values) == _MIN_SAMPLE_COUNT and not failures
+        if is_complete and min(durations) >= _EXPENSIVE_ROW_SECONDS:
+            break
+        part_values, part_failures = classifier.transform_rows(part, durations)
+        failures |= {len(values) + offset: failure for offset, failure in part_failures.items()}
+        values += part_values
+    return values, failures
+
+
 def _classify_rows(
-    rows: list[SourceRow], classifier: FailureClassifier | None
+    rows: list[SourceRow], classifier: FailureClassifier | None, *, is_sample: bool = False
 ) -> dict[SourceRow, RowResult]:
     results = {
         row: RowResult(None, describe_decode_error(row.decode_error))
@@ -146,7 +175,9 @@ def _classify_rows(
     rows = [row for row in rows if not row.decode_error]
     if classifier is None:
         return results | {row: RowResult(row.copy_row()) for row in rows}
-    values, failures = classifier.transform_rows(rows)
+    transform = partial(_transform_sample, classifier) if is_sample else classifier.transform_rows
+    values, failures = transform(rows)
+    rows = rows[: len(values)]
     failure_count = sum(failure != FILTERED for failure in failures.values())
     good_rows = [row for offset, row in enumerate(rows) if offset not in failures]
     for offset, row in enumerate(rows):
