@@ -28,7 +28,7 @@ def transform_slowly(seconds: float, row: dict) -> dict:
 
 
 def run_worker(arguments: dict, settings: argparse.Namespace, barrier, results, rank: int) -> None:
-    seconds = STEP_SECONDS / 5 / ROWS_PER_WORKER * (settings.factor if rank == 1 else 1)
+    seconds = settings.transform_seconds / ROWS_PER_WORKER * (settings.factor if rank == 1 else 1)
     topology = {"rank": rank, "world_size": settings.workers}
     arguments = arguments | {"transform": partial(transform_slowly, seconds)}
     with Loader(**arguments, **({} if arguments["elastic"] else topology)) as loader:
@@ -68,21 +68,27 @@ def describe_windows(end_times: list[float], window_count: int) -> list[str]:
     return [f"{statistics.mean(window):.3f}" if window else "" for window in windows]
 
 
+def create_job(directory: Path, settings: argparse.Namespace) -> dict:
+    """Return the arguments of a loader for a new corpus."""
+    batch_size = settings.workers * ROWS_PER_WORKER
+    (directory / "data").mkdir()
+    lines = (f'{{"number": {i}}}\n' for i in range(20 * settings.steps * batch_size))
+    (directory / "data" / "rows.jsonl").write_text("".join(lines))
+    build_index(directory / "data", directory / "index")
+    return {"index_location": directory / "index", "global_batch_size": batch_size}
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--workers", type=int, default=8)
     parser.add_argument("--factor", type=float, default=20)
     parser.add_argument("--steps", type=int, default=80)
     parser.add_argument("--repeats", type=int, default=3)
-    settings = parser.parse_args()
-    batch_size, rows = settings.workers * ROWS_PER_WORKER, []
+    parser.set_defaults(transform_seconds=STEP_SECONDS / 5)
+    settings, rows = parser.parse_args(), []
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
-        (directory / "data").mkdir()
-        lines = (f'{{"number": {i}}}\n' for i in range(20 * settings.steps * batch_size))
-        (directory / "data" / "rows.jsonl").write_text("".join(lines))
-        build_index(directory / "data", directory / "index")
-        arguments = {"index_location": directory / "index", "global_batch_size": batch_size}
+        arguments = create_job(directory, settings)
         delivered = set()
         for number, is_elastic in enumerate([False, True] * settings.repeats):
             job = arguments | {

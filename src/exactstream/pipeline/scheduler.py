@@ -334,6 +334,8 @@ class Scheduler:
         queue_item = min(self._consumed_item_count + queue_count, max_item) if queue_count else 0.0
         stop_slot = self._choose_stop_slot()
         self._is_idle &= (stop_slot, queue_item) == (self._stop_slot, self._queue_item)
+        # While a pool is full, no `take_task` follows to find the new demands.
+        self._has_untaken_demands |= stop_slot > self._stop_slot
         self._stop_slot, self._queue_item = stop_slot, queue_item
 
     def _choose_stop_slot(self) -> int:

@@ -106,7 +106,7 @@ class Dealer:
         awaited = table.open.values() if is_awaited and not has_lead else ()
         slowed = self._capacities.add_sample(awaited, now)
         # A job that lacks CPUs never gets a lead, and a new server is there to end that.
-        is_forced = bool(awaited) and self._has_new_server
+        is_forced = self._has_new_server and bool(awaited) and all(o.reported_item for o in awaited)
         if not (slowed or ((has_lead or is_forced) and now >= self._rebalance_time)):
             return
         self._rebalance_time = now + _REBALANCE_SECONDS

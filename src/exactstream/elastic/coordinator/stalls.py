@@ -10,6 +10,7 @@ from exactstream.metrics import SERVER_RANK, Stall
 
 _OVERDUE_SECONDS = 3.0  # A worker pings at least every 2 s.
 _AWAITED_SECONDS = 4.0  # A slow owner delays the plans only part of the time.
+_RECURRENCE_SECONDS = 30.0  # Waits with a shorter gap are logged once.
 _CONFIRMATION_SECONDS = 2.0  # In this time, the awaited owner finds its own cause.
 
 
@@ -26,7 +27,7 @@ class GroupStalls:
         self.awaited_worker: Worker | None = None
         self._world_size = world_size
         self._log = StallLog(world_size)
-        self._awaited_time = 0.0
+        self._awaited_time = self._stall_time = 0.0
         self._start_time: float | None = None
 
     def update_stall(
@@ -46,10 +47,12 @@ class GroupStalls:
             (now if self._start_time is None else self._start_time) if stalls else None
         )
         self.stall = None
-        if self._start_time is None:
+        if now > self._stall_time + _RECURRENCE_SECONDS:
             self._log.clear()
-        elif now >= self._start_time + _CONFIRMATION_SECONDS and (
-            causes := self._select_causes(members.values(), stalls, log_seconds, now)
+        if (
+            self._start_time is not None
+            and now >= self._start_time + _CONFIRMATION_SECONDS
+            and (causes := self._select_causes(members.values(), stalls, log_seconds, now))
         ):
             worker = max(causes, key=lambda worker: causes[worker].seconds)
             ranks = {w: index % self._world_size for index, w in members.items() if w in causes}
@@ -61,6 +64,7 @@ class GroupStalls:
                 rank_count=max(1, len(set(ranks.values()))),
             )
             self._log.add_stall(self.stall)
+            self._stall_time = now
 
     def _select_causes(
         self, members: Iterable[Worker], stalls: dict[Worker, Stall], log_seconds: float, now: float
