@@ -3,7 +3,9 @@
 import os
 import random
 import threading
+from collections import Counter
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 import psutil
@@ -186,3 +188,21 @@ def test_damaged_block_raises_although_a_step_exceeds_its_target(create_job, tmp
     with pytest.raises(DataError):
         list(iter(job.take_step, None))
     assert 0 < job.step <= 3000 // 64
+
+
+def test_ownership_beyond_its_own_prefetch_answers_the_samples(create_job):
+    calls = Counter()
+
+    def count_calls(worker_index, row):
+        calls[worker_index] += 1
+        return row["id"]
+
+    job = create_job(split_count=4, epoch_count=None, **choose_processes(None, process_count=0))
+    workers = job.start_workers(1, transform=partial(count_calls, 0))
+    job.join_group(workers)
+    for _ in range(20):
+        job.take_step()
+    workers += job.start_workers(1, transform=partial(count_calls, 1), prefetch_rows=0)
+    job.join_group(workers)
+    wait_until(workers[1].loader._backend.run.owners.list_holdings)
+    wait_until(lambda: calls[1], 30)

@@ -160,6 +160,10 @@ class _OwnerPipeline(Pipeline):
         with self._lock:
             self._held_steps.clear()
 
+    def _can_answer_samples(self) -> bool:
+        """An ownership that starts far ahead may build no step for a long time."""
+        return super()._can_answer_samples() or self._scheduler.count_spare_steps() >= 0
+
     def _has_more_steps(self) -> bool:
         return self._built_item < self._window.stop_item and super()._has_more_steps()
 

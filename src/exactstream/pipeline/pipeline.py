@@ -208,9 +208,7 @@ class Pipeline:
                     return
                 check_time = self._output.check_consumer()
                 wait_seconds = min(self._advance_scheduler(), max(0, check_time - time.monotonic()))
-                # Samples must not delay the first step.
-                includes_samples = self._step_count > 0 or self._is_waiting_for_planner
-                if self._probes.answer_requests(includes_samples=includes_samples):
+                if self._probes.answer_requests(includes_samples=self._can_answer_samples()):
                     wait_seconds = 0.0
             self._end_steps(None)
         except BaseException as error:
@@ -224,6 +222,10 @@ class Pipeline:
         finally:
             self._has_stopped.set()
             del self._scheduler, self._processor
+
+    def _can_answer_samples(self) -> bool:
+        """Samples must not delay the first step."""
+        return self._step_count > 0 or self._is_waiting_for_planner
 
     def _has_more_steps(self) -> bool:
         return not self._scheduler.sequencer.is_finished
