@@ -18,7 +18,8 @@ from exactstream.index.building.scan import compute_key
 from exactstream.index.layout import INDEX_OBJECT_PATH, LEASE_DIRECTORY
 from exactstream.storage import Store
 
-_MAX_LEASE_SECONDS = 120.0  # NFS can cache a listing for half of it.
+_MAX_LEASE_SECONDS = 30.0
+_MOUNT_LEASE_SECONDS = 120.0  # NFS can cache a listing for half of it.
 _MIN_RENEWAL_SECONDS = 0.05
 _RENEWAL_COUNT = 5  # Per lease time.
 _COUNTER_DIGIT_COUNT = 8  # A lease's name ends with them, so one listing shows all renewals.
@@ -37,7 +38,10 @@ class Leases:
     def __init__(self, store: Store, plan_key: str, rank: int, timeout_seconds: float) -> None:
         self._store, self._plan_key, self._rank = store, plan_key, rank
         self._timeout_seconds = timeout_seconds
-        self._lease_seconds = min(timeout_seconds / 2, _MAX_LEASE_SECONDS)
+        is_network_mount = store.has_high_latency and not store.is_remote
+        max_seconds = _MOUNT_LEASE_SECONDS if is_network_mount else _MAX_LEASE_SECONDS
+        self._lease_seconds = min(timeout_seconds / 2, max_seconds)
+        self._listing_lock = threading.Lock()
         self._is_closed = threading.Event()
         self._thread = threading.Thread(target=self._renew_lease, name="index-lease", daemon=True)
         self._names: set[str] = set()
@@ -57,7 +61,8 @@ class Leases:
 
     def _renew_lease(self) -> None:
         names: list[str] = []
-        seconds = max(self._lease_seconds / _RENEWAL_COUNT, _MIN_RENEWAL_SECONDS)
+        lease_seconds = min(self._lease_seconds, _MAX_LEASE_SECONDS)  # Another rank's may be less.
+        seconds = max(lease_seconds / _RENEWAL_COUNT, _MIN_RENEWAL_SECONDS)
         while not self._is_closed.is_set():
             name = self._get_prefix(self._rank) + random.SystemRandom().randbytes(4).hex()
             with suppress(StorageError):  # The build's own requests report a lasting fault.
@@ -65,6 +70,8 @@ class Leases:
                 self._store.delete_objects(names)
                 names.clear()
             names.append(name)
+            with suppress(StorageError):  # Others' leases thus expire while this rank works.
+                self.read_leases(self._lease_seconds / 2)
             self._is_closed.wait(seconds)
         with suppress(StorageError):
             self._store.delete_objects(names)
@@ -75,15 +82,18 @@ class Leases:
             self._prefixes[rank] = f"{LEASE_DIRECTORY}/{key}"
         return self._prefixes[rank]
 
-    def read_leases(self, *, is_forced: bool = False) -> None:
-        """Update what the other methods know, unless that is recent."""
-        start_time = time.monotonic()
-        if start_time - self._listing_time < self._lease_seconds / 10 and not is_forced:
-            return
-        names, now = set(list_leases(self._store)), time.monotonic()
-        self._renewal_times |= {name[:-_COUNTER_DIGIT_COUNT]: now for name in names - self._names}
-        self._names, self._listing_time = names, start_time
-        self._first_time = self._first_time or now
+    def read_leases(self, max_age_seconds: float | None = None) -> None:
+        """Update what the other methods know, unless that is recent: by default, within a tenth of
+        the lease time."""
+        if max_age_seconds is None:
+            max_age_seconds = self._lease_seconds / 10
+        with self._listing_lock:
+            if (start_time := time.monotonic()) - self._listing_time < max_age_seconds:
+                return
+            names, now = set(list_leases(self._store)), time.monotonic()
+            self._renewal_times |= {n[:-_COUNTER_DIGIT_COUNT]: now for n in names - self._names}
+            self._first_time = self._first_time or now
+            self._names, self._listing_time = names, start_time
 
     def is_working(self, rank: int, progress_time: float) -> bool:
         renewal_time = self._renewal_times.get(self._get_prefix(rank), self._first_time)
@@ -136,5 +146,6 @@ class Leases:
         return self._holders[name]
 
     def _create_claim(self, name: str) -> bool:
-        self._names.add(name)
+        with self._listing_lock:
+            self._names.add(name)
         return self._store.create_object(name, b"%d" % self._rank)

@@ -108,7 +108,7 @@ class TakedownTasks:
 
     def _delete_claims(self) -> None:
         leases, names = self._leases, list[str]()
-        leases.read_leases(is_forced=True)
+        leases.read_leases(max_age_seconds=0)
         for unit in self._units:
             names += takewhile(leases.is_listed, (leases.get_name(unit, n) for n in count()))
             names.append(leases.get_name(unit, _FINISHED_NUMBER))
