@@ -11,6 +11,7 @@ from exactstream.errors import StorageError
 from exactstream.storage import object_editor, open_store
 from exactstream.storage.base import ObjectChangedError
 from exactstream.storage.object_editor import ObjectEditor
+from tests.support.fault_proxy import run_fault_proxy
 
 PART_BYTES = 5 << 20
 CONTENT = random.Random(0).randbytes(4 * PART_BYTES + 1000)
@@ -53,6 +54,15 @@ def test_only_the_edited_parts_are_transferred(store, offsets, suffix, byte_coun
     start_count = store.statistics.bytes_read
     expected = edit_object(store, offsets, suffix)
     assert store.statistics.bytes_read - start_count == byte_count
+    assert store.read_object("object") == expected
+
+
+def test_parts_are_copied_through_a_proxy(store, bucket, monkeypatch):
+    with run_fault_proxy(bucket) as proxy:
+        options = proxy.bucket.get_options(retry_timeout_seconds=20)
+        with closing(open_store(bucket.url, options)) as proxied_store:
+            monkeypatch.setattr(proxied_store, "upload_file", None)
+            expected = edit_object(proxied_store, [PART_BYTES])
     assert store.read_object("object") == expected
 
 

@@ -165,4 +165,11 @@ class ObjectEditor(ExitStack):
 @lru_cache(maxsize=1)
 def _create_client(store: RemoteStore, _period: float) -> Any:
     assert store.s3_settings
-    return store.s3_settings.create_botocore_client()
+    client = store.s3_settings.create_botocore_client()
+    client.meta.events.register("before-sign.s3.UploadPart", _remove_expect_header)
+    return client
+
+
+def _remove_expect_header(request: Any, **_: object) -> None:
+    """No other upload needs "100 Continue", and a proxy can take it for the final response."""
+    del request.headers["Expect"]
