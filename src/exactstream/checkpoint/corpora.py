@@ -8,7 +8,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from exactstream.checkpoint.logged_steps import ReadRowIds
-from exactstream.checkpoint.names import get_file_table_name
+from exactstream.checkpoint.names import FILE_TABLE_DIRECTORY, get_file_table_name
 from exactstream.errors import ConfigurationError
 from exactstream.order.state import Exclusions, JobSettings, JobState, SourceSettings
 from exactstream.storage import Store
@@ -126,12 +126,12 @@ def write_file_tables(
     }
 
     def write_table(name: str) -> None:
-        try:
-            store.get_object_size(name)
-        except FileNotFoundError:
-            store.write_object(name, tables[name].encode_table())
+        store.create_object(name, tables[name].encode_table())  # The listing can be stale.
 
-    map_requests(write_table, list(tables), is_concurrent=store.has_high_latency)
+    stored_names = {info.name for info in store.list_objects(FILE_TABLE_DIRECTORY)}
+    map_requests(
+        write_table, sorted(tables.keys() - stored_names), is_concurrent=store.has_high_latency
+    )
 
 
 def check_corpora(

@@ -35,6 +35,9 @@ from exactstream.transform.failure_rate import RateTest
 
 _MAX_RATE_WORKER_COUNT = 32
 _SURGING_WORKER_FRACTION = 0.25
+# Up to this many sources have full samples, which one worker reads. Any more share the same total.
+_FULL_SAMPLE_COUNT = 8
+_MIN_SAMPLE_ROW_COUNT = 4
 _TOKEN_RESULT_NAME = "token IDs"
 _WORKER_REMEDY = "Give all workers the same transform, environment, files and lists_as_numpy"
 
@@ -78,7 +81,8 @@ class Auditor(ABC):
         )
         self._request_ids = count()
         self._pending: dict[int, tuple[int, Probe]] = {}  # By request ID, with the worker.
-        self._unrequested_samples = list_required_sources(settings, state)
+        self._unrequested_samples = names = list_required_sources(settings, state)
+        self._reader_numbers = {name: i // _FULL_SAMPLE_COUNT for i, name in enumerate(names)}
         # A sample without an accepted row compares no results, so it gets one from `AcceptedRow`.
         self._incomplete_samples: set[str] = set()
         self._accepted_row_ids: dict[str, int] = {}
@@ -184,6 +188,9 @@ class Auditor(ABC):
 
     def _request_sample(self, source: str, row_ids: list[int]) -> None:
         request = replace(self._sample_request, source=source, row_ids=row_ids)
+        if (source_count := len(self._reader_numbers)) > _FULL_SAMPLE_COUNT:
+            row_count = request.max_row_count * _FULL_SAMPLE_COUNT // source_count
+            request = replace(request, max_row_count=max(_MIN_SAMPLE_ROW_COUNT, row_count))
         self._probe_first_worker(Probe(request, partial(self._distribute_sample, request)))
 
     def _distribute_sample(self, request: ProbeRequest, worker: int, report: ProbeReport) -> None:
@@ -345,11 +352,12 @@ class TransformAuditor(Auditor):
             self._unsent_requests[worker].append(request)
 
     def _probe_first_worker(self, probe: Probe) -> None:
-        self._request_probe(0, probe)
+        self._request_probe(self._reader_numbers[probe.request.source] % self._world_size, probe)
 
     def _probe_other_workers(self, first_worker: int, probe: Probe) -> None:
-        for worker in range(1, self._worker_count):
-            self._request_probe(worker, probe)
+        for worker in range(self._worker_count):
+            if worker != first_worker:
+                self._request_probe(worker, probe)
 
     def _check_sample(
         self, source: str, origin: str, remedy: str, worker: int, report: ProbeReport

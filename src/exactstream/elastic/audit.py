@@ -1,7 +1,6 @@
 """The checks of the transform while ownerships come and go. A "worker" is an ownership number."""
 
 from collections.abc import Callable, Iterator
-from itertools import chain
 from typing import NamedTuple
 
 from exactstream.coordination.auditor import Auditor, Probe
@@ -173,8 +172,10 @@ class GroupAuditor(Auditor):
         return [self._take_probe(request_id) for request_id in request_ids]
 
     def _probe_first_worker(self, probe: Probe) -> None:
-        checked = (n for n, o in self._owners.items() if o.worker_id in self.checked_worker_ids)
-        self._request_probe(next(chain(checked, self._owners), _NO_OWNER), probe)
+        checked = [n for n, o in self._owners.items() if o.worker_id in self.checked_worker_ids]
+        numbers = checked or list(self._owners) or [_NO_OWNER]
+        reader_number = self._reader_numbers.get(probe.request.source, 0)
+        self._request_probe(numbers[reader_number % len(numbers)], probe)
 
     def _probe_other_workers(self, first_worker: int, probe: Probe) -> None:
         self._samples.append(probe)

@@ -139,6 +139,7 @@ class ProbeRequest(Message, frozen=True):
     request_id: int = 0
     has_row_numbers: bool = False  # Whether `row_ids` counts only the rows of the source's subset.
     failed_rows: list[FailedRow] = []  # The same rows, if they have failed on another worker.
+    max_row_count: int = 32  # Of a sample that the worker chooses.
 
 
 class ProbeReport(Message, frozen=True):

@@ -184,7 +184,8 @@ class Pipeline:
         if self._unanswered_event:
             self._inbox.put(self._unanswered_event)
         while not self._is_closed:  # Checkpoints of the queued steps can still need probes.
-            self._probes.answer_requests(includes_samples=True)
+            if self._probes.answer_requests(includes_samples=True):
+                self.wake_thread()
             if isinstance(event := self._inbox.get(), ProbeRequest):
                 self._probes.add_request(event)
             elif isinstance(event, SummaryRequest):

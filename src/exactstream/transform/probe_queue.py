@@ -4,6 +4,7 @@ from collections.abc import Callable, Mapping
 from concurrent.futures import Future
 from dataclasses import dataclass
 from functools import partial
+from itertools import islice
 from typing import Any
 
 from exactstream.errors import format_message, get_error_type_name
@@ -26,6 +27,8 @@ from exactstream.transform.probes import (
     needs_read,
     verify_failures,
 )
+
+_SAMPLE_READ_COUNT = 4
 
 
 @dataclass
@@ -68,10 +71,13 @@ class ProbeQueue:
     def answer_requests(self, *, includes_samples: bool) -> bool:
         """Answer the requests whose rows have arrived, and return whether there was one.
 
-        A failure ends the run on every rank.
+        A failure ends the run on every rank. A mixture can have hundreds of samples, which must not
+        delay a step, so a call answers at most one of them, and only the first few are read.
         """
         request_count = len(self._probes)
-        for probe in [p for p in self._probes if includes_samples or not p.request.is_sample]:
+        samples = (probe for probe in self._probes if probe.request.is_sample)
+        others = [probe for probe in self._probes if not probe.request.is_sample]
+        for probe in [*others, *islice(samples, _SAMPLE_READ_COUNT * includes_samples)]:
             try:
                 event: AuditEvent | None = self._try_answer(probe)
             except Exception as error:
@@ -79,6 +85,8 @@ class ProbeQueue:
             if event:
                 self._probes.remove(probe)
                 self._send_event(event)
+                if probe.request.is_sample:
+                    break
         return len(self._probes) < request_count
 
     def _try_answer(self, probe: _PendingProbe) -> ProbeReport | None:

@@ -51,7 +51,9 @@ def load_probe_rows(request: ProbeRequest, index: Index, lists_as_numpy: bool) -
     row_ids = request.row_ids
     if request.has_row_numbers:
         row_ids = index.selection.rows.find_row_ids(np.array(row_ids)).tolist()
-    return list(read_rows(index, row_ids, request.epoch)) if row_ids else choose_sample(index)
+    if not row_ids:
+        return choose_sample(index, request.max_row_count)
+    return list(read_rows(index, row_ids, request.epoch))
 
 
 def answer_probe(
@@ -113,16 +115,17 @@ def verify_failures(
     return ProbeReport(request.request_id, outcomes)
 
 
-def choose_sample(index: Index) -> list[SourceRow]:
+def choose_sample(index: Index, max_row_count: int = _MAX_SAMPLE_COUNT) -> list[SourceRow]:
     """Return small rows from the first blocks of the source."""
     selection = index.selection
     row_ids = selection.filter_row_ids(selection.list_stored_candidates(0, _MAX_CANDIDATE_COUNT))
+    row_ids = row_ids[: _MAX_CANDIDATE_COUNT * max_row_count // _MAX_SAMPLE_COUNT]
     if not row_ids:  # Nearly all rows of a shuffled copy are excluded.
         ranges = selection.list_candidates()
         row_ids = ranges.find_row_ids(np.arange(min(ranges.row_count, _MAX_SAMPLE_COUNT))).tolist()
     count, positions = 0, np.sort(index.row_map.find_stored_positions(np.array(row_ids, np.int64)))
     for _ in range(_MAX_CANDIDATE_BLOCK_COUNT):
-        if count < min(_MAX_SAMPLE_COUNT, len(positions)):
+        if count < min(max_row_count, len(positions)):
             block = index.find_stored_block(positions.item(count))
             count = int(positions.searchsorted(block.stored_position + block.row_count))
     rows = read_rows(index, index.row_map.find_row_ids(positions[:count]).tolist(), 0)
@@ -134,7 +137,7 @@ def choose_sample(index: Index) -> list[SourceRow]:
             free_bytes -= row.byte_count
     if len(sample) < _MIN_SAMPLE_COUNT:
         return sorted(candidates, key=lambda row: row.byte_count)[:_MIN_SAMPLE_COUNT]
-    return sample[:_MAX_SAMPLE_COUNT]
+    return sample[:max_row_count]
 
 
 def _drop_long_rows(rows: list[SourceRow]) -> list[SourceRow]:
