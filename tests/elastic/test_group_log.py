@@ -19,7 +19,7 @@ from exactstream.errors import (
 )
 from exactstream.storage import open_store
 from tests.coordination.commit_log import create_state
-from tests.elastic.logged_launch import JOB, LoggedCoordinator, create_static_log
+from tests.elastic.logged_launch import ELASTIC_JOB, JOB, LoggedCoordinator, create_static_log
 
 OTHER_JOB = replace(JOB, global_batch_size=4)
 
@@ -295,3 +295,13 @@ def test_loaded_state_cannot_undo_a_rollback(store):
     roll_back_to_checkpoint(store.location, target.checkpoint_id)
     with pytest.raises(RolledBackError, match="loaded state of step 4"):
         LoggedCoordinator(store, "b", requested_id=discarded.checkpoint_id).start_group(4)
+
+
+def test_latest_checkpoint_that_another_group_has_expired_is_no_damage(store):
+    leader, standby, run_number = start_launch(store, job=ELASTIC_JOB, retained_count=1)
+    standby.group_log.follow_log()
+    leader.save_checkpoint(6)
+    standby.start_group(3, run_number, item_number=24)
+    leader.start_group(6, run_number, item_number=48)
+    leader.save_checkpoint(8)
+    assert "newer group" in standby.save_checkpoint(5).error.message

@@ -36,6 +36,7 @@ from exactstream.elastic.launch_fence import LaunchFence
 from exactstream.errors import (
     CheckpointError,
     ConfigurationError,
+    DamagedCheckpointError,
     GroupError,
     RolledBackError,
     RunSupersededError,
@@ -143,8 +144,15 @@ class GroupLog(LogUser):
             self._check_request(step, has_survivor)
             self._refresh_point()
             self._check_join(step, has_survivor, last_run_number)
-            self._check_rewind(step, item_number)
-            record = self._create_group_record(world_size, step, item_number)
+            try:
+                self._check_rewind(step, item_number)
+                record = self._create_group_record(world_size, step, item_number)
+            except DamagedCheckpointError:  # A live group may have expired the latest checkpoint.
+                known = self._last
+                self._find_log_end()
+                if self._last is known:
+                    raise
+                continue
             if self._append_group_record(record):
                 break
             if is_abandoned():
@@ -356,7 +364,11 @@ class GroupLog(LogUser):
         if (writer := self._writer) is None or run_number != self._run_number:
             raise self._create_group_error()
         try:
-            yield writer
+            try:
+                yield writer
+            except DamagedCheckpointError:  # A newer group may have expired the latest checkpoint.
+                writer.records.check_fence()
+                raise
         except RunSupersededError:
             self._last, self._segment_summary = writer.records.last, writer.segment_summary
             self._writer = None

@@ -38,7 +38,7 @@ from exactstream.pipeline.pipeline import Pipeline
 from exactstream.pipeline.records import encode_end, encode_step
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.pipeline.step_queue import PipelineStatus, PrefetchedStep, ResumeBlocks
-from exactstream.reading.statistics import sum_statistics
+from exactstream.reading.statistics import StatisticsCache
 from exactstream.storage import StorageOptions
 from exactstream.storage.locations import import_store_client
 from exactstream.threads import DaemonThreadPool
@@ -98,6 +98,7 @@ class _PipelineServer:
         self._group: PipelineGroup | None = None
         self._indexes: Mapping[str, Index] = {}
         self._status = PipelineStatus()
+        self._statistics = StatisticsCache()
         self._event_count = 0
         self._main_cause: str | None = None
         self._is_waiting_for_replica = False
@@ -283,7 +284,9 @@ class _PipelineServer:
             self._status = status._replace(
                 is_waiting_for_replica=self._is_waiting_for_replica,
                 cpu_nanoseconds=time.process_time_ns() + pool_nanoseconds,
-                **sum_statistics(self._indexes.values())._asdict(),
+                **self._statistics.get_statistics(
+                    self._indexes.values(), time.monotonic()
+                )._asdict(),
             )
             self._writer.write_counters(self._status)
 
