@@ -69,8 +69,9 @@ class LocationMarkers:
 
     def _finish_write(self, name: str, nonces: list[str], future: Future[None]) -> None:
         if error := future.exception():
-            self._waiting_connections.clear()
             self._abort_run(error)
+            self.disconnect_waiting_workers()
+            self._waiting_connections.clear()
             return
         for nonce in nonces:
             self._names_by_nonce[nonce] = name
