@@ -21,4 +21,4 @@ cleans again. Its late copy objects get the recorded tombstones, like any upload
 `tests/index/test_lost_ranks.py` kills or pauses real processes after chosen writes, and compares every copy object with that of a single rank.
 
 **Limits.** Takeovers begin only when a rank has finished its own share. A slow rank keeps its work while any task finishes. No rank beyond
-`world_size` can join, and every rank still lists the corpus. The share of repeated work was not measured, and no test used an object store or several machines.
+`world_size` can join, and every rank still lists the corpus. [A benchmark](corpus-lifecycle.md) measures the repeated work. No test used several machines.
