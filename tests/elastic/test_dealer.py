@@ -114,10 +114,16 @@ def test_loads_become_even_and_then_no_split_moves(seed):
 def test_slow_worker_loses_its_splits_and_gets_them_back_later():
     job = Job(64, 8)
     slow = job.workers[3]
-    job.run(30, lambda worker: int(job.now / 2) + 9 * (worker is not slow))
+    job.run(15, lambda worker: int(job.now * (0.5 if worker is slow else 10)))
     assert job.count_splits()[3] == 0
-    job.run(1000)
+    job.run(1300)
     assert job.count_splits() == [8] * 8
+
+
+def test_workers_at_their_common_limit_keep_their_splits():
+    job = Job(61, 5)
+    job.run(120, lambda worker: int(job.now * 12 / len(job.list_splits(worker))))
+    assert job.grant_count == 5
 
 
 def test_long_row_moves_no_split():

@@ -30,6 +30,7 @@ _CONSTANTS = {
     "exactstream.elastic.coordinator.dealer._REBALANCE_SECONDS": [0.1],
     "exactstream.elastic.coordinator.dealer._SAMPLE_SECONDS": [0.02],
     "exactstream.elastic.coordinator.capacities._MIN_DELAY_SECONDS": [0.02],
+    "exactstream.elastic.coordinator.capacities._SPEED_SECONDS": [0.02],
     "exactstream.elastic.coordinator.production._SEGMENT_SECONDS": [0],
     "exactstream.elastic.coordinator.production._MAX_ADOPTED_LAG_STEPS": [0],
     "exactstream.elastic.coordinator.leadership._FOLLOW_SECONDS": [0.2],

@@ -103,10 +103,14 @@ class Dealer:
         if now < self._sample_time or table.unchecked_splits or self._log.end_item is not None:
             return
         self._sample_time = now + _SAMPLE_SECONDS
-        awaited = table.open.values() if is_awaited and not has_lead else ()
-        slowed = self._capacities.add_sample(awaited, now)
+        is_awaited &= not has_lead
+        slowed = self._capacities.add_sample(table.open.values(), now, is_awaited=is_awaited)
         # A job that lacks CPUs never gets a lead, and a new server is there to end that.
-        is_forced = self._has_new_server and bool(awaited) and all(o.reported_item for o in awaited)
+        is_forced = (
+            self._has_new_server
+            and is_awaited
+            and all(o.reported_item for o in table.open.values())
+        )
         if not (slowed or ((has_lead or is_forced) and now >= self._rebalance_time)):
             return
         self._rebalance_time = now + _REBALANCE_SECONDS
