@@ -9,7 +9,7 @@ from concurrent.futures import Future
 from typing import Any, NamedTuple
 
 from exactstream.errors import CoordinationError
-from exactstream.exchange.fetcher import ItemFetcher
+from exactstream.exchange.fetcher import ItemFetcher, MissingItemsError
 from exactstream.exchange.items import ItemReply, OwnedItems, ReceivedItems, create_reply
 from exactstream.exchange.messages import (
     ExchangeEvent,
@@ -178,6 +178,8 @@ class ItemExchange:
     ) -> None:
         try:
             batch = await self.fetcher.fetch_batch(plan, addresses)
+        except MissingItemsError as error:  # That class is not public.
+            future.set_exception(CoordinationError(*error.args))
         except Exception as error:
             future.set_exception(error)
         else:
