@@ -321,9 +321,9 @@ class QuorumService:
             self._receive_messages()
 
     def _order_hosts(self, order: HostOrder) -> None:
-        for host in self._hosts.values():
+        for index in sorted(self._hosts, reverse=True):  # At the end, the first kills this service.
             with suppress(OSError):
-                host.send_message(order)
+                self._hosts[index].send_message(order)
 
     def _write_entry(self, entry: LogEntry) -> None:
         self._log_file.write(msgspec.json.encode(entry) + b"\n")
