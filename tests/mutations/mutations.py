@@ -13,6 +13,7 @@ REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 PACKAGE_DIRECTORY = REPOSITORY_DIRECTORY / "src/exactstream"
 
 _SIMULATION_TEST = "tests/simulation/test_schedules.py::test_schedules_keep_the_promises"
+_ELASTIC_TEST = "tests/simulation/test_elastic_schedules.py::test_schedules_keep_the_promises"
 _FSYNC_TEST = (
     "tests/storage/test_posix.py::test_file_is_synced_before_it_is_visible_and_directories_after"
 )
@@ -169,6 +170,42 @@ MUTATIONS = [
         "in ():",
         _SIMULATION_TEST,
         "no fault explains|liveness",
+    ),
+    Mutation(
+        "deliver_before_the_segment_is_durable",
+        "elastic/coordinator/log_replica.py",
+        "self._start_request(partial(self._store.append_segment, segment), self.log.add_segment)",
+        "self._start_request(partial(self._store.append_segment, segment), bool)\n"
+        "        self.log.add_segment(segment)",
+        _ELASTIC_TEST,
+        "before its segment is durable",
+    ),
+    Mutation(
+        "reuse_ownership_numbers",
+        "elastic/coordinator/production.py",
+        "run_number << 32",
+        "0",
+        _ELASTIC_TEST,
+        "differs from the step log|the coordinator failed|liveness",
+    ),
+    Mutation(
+        "drop_group_fence",
+        "checkpoint/record_writer.py",
+        "        if not append_record(self._store, record):\n",
+        "        from msgspec.structs import replace\n"
+        "        while type(record) is CommitRecord and not append_record(self._store, record):\n"
+        "            record = replace(record, number=record.number + 1)\n"
+        "        if not append_record(self._store, record):\n",
+        _ELASTIC_TEST,
+        "promise 9: the group that commits",
+    ),
+    Mutation(
+        "let_survivors_undo_a_rollback",
+        "elastic/launch_fence.py",
+        "if start or is_newer or isinstance(record, RollbackRecord):",
+        "if False:",
+        _ELASTIC_TEST,
+        "promise 9: a superseded launch started a group",
     ),
 ]
 

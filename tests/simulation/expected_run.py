@@ -59,7 +59,9 @@ class ExpectedRun:
     def list_rows(self, step):
         """Return what skipping `step` withholds, as `omit_step` takes it."""
         steps = itertools.takewhile(bool, map(self.get_step, itertools.count()))
-        items = next((s.items for s in steps if s.step >= step and s.items), [])
+        return self.list_item_rows(next((s.items for s in steps if s.step >= step and s.items), []))
+
+    def list_item_rows(self, items):
         offsets = defaultdict(set)
         for item in items:
             for position, offset in item.tokens:

@@ -31,6 +31,10 @@ def set_exclusion_levels(settings, levels):
     return replace(settings, sources=sources)
 
 
+def has_schedule(settings):
+    return bool(settings.batch_size_changes or any(s.weight_changes for s in settings.sources))
+
+
 def omit_exclusions(settings):
     """Return the settings of a launcher that relies on the commit log for earlier exclusions."""
     return set_exclusion_levels(settings, {})
@@ -113,12 +117,12 @@ class Workload:
             self._varied_lengths[key] = lengths
         return self._varied_lengths[key]
 
-    def describe_corpora(self):
+    def describe_corpora(self, *, has_row_ids=False):
         """Return what `RunLog` needs to extend a job's exclusions."""
         files = CorpusFiles(
             bytes, str, lambda *_: [], None, self._extend_exclusions, self._get_exclusions
         )._replace(read_row_ids=lambda *arguments: arguments[-1])  # Row IDs equal positions.
-        return dict.fromkeys(self.lengths, files) if self._has_row_changes else {}
+        return dict.fromkeys(self.lengths, files) if self._has_row_changes or has_row_ids else {}
 
     def _get_exclusions(self, source, exclusions, *_):
         """The simulated sources share no row."""

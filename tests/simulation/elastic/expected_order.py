@@ -58,8 +58,10 @@ class ExpectedOrder:
         known_count = max(count for count in self._states if count <= model.item_count)
         sequential_model, _, epoch = self._states[known_count]
         sequential_model, stops = sequential_model.create_copy(), [stop for _, stop in self._epochs]
-        for item_count in range(known_count + 1, model.item_count + 1):
-            sequential_model.take_item()
+        has_passed_start = model.item_count and not known_count  # An epoch can end there.
+        for item_count in range(known_count + (not has_passed_start), model.item_count + 1):
+            if item_count:
+                sequential_model.take_item()
             for _ in range(stops.count(item_count)):
                 sequential_model.finish_epoch()
                 epoch = 0 if self.job.is_mixture else sequential_model.sources["default"].epoch

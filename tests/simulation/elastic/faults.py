@@ -4,11 +4,12 @@ from exactstream.errors import StorageError
 from tests.simulation.elastic.network import KEEPALIVE_SECONDS
 from tests.simulation.elastic.processes import CoordinatorProcess, RollbackProcess
 from tests.simulation.faults import FaultInjector
+from tests.simulation.workload import has_schedule
 
 _GENERAL_FAULTS = (
     *("crash", "power_loss", "lose_coordinators", "lose_most_workers", "lose_all_workers"),
     *("pause", "pause_machine", "slow_prefetch", "store_outage"),
-    *("pipeline_failure", "other_transform"),
+    *("pipeline_failure", "other_transform", "add_server"),
     *("reset", "silent_loss", "delay", "partition", "one_way_partition", "split_network"),
     *("join", "departure", "close", "stop_request", "interrupted_join"),
     *("abort_step", "rewind", "jump_ahead", "disagreement", "rival_group", "stale_member"),
@@ -24,6 +25,7 @@ _OPERATION_FAULTS = {
     "save": ("skipped_save", "failed_commit_after", "slow_commit_after"),
 }
 FAULTS = tuple(sorted(set(_GENERAL_FAULTS).union(*_OPERATION_FAULTS.values())))
+_COMMON_FAULTS = ("crash", "join", "abort_step", "rewind", "rollback", *_OPERATION_FAULTS["save"])
 _RARE_STATES = {
     *(f"storage: write {name}" for name in ("bad-rows", "manifests", "step-log")),
     *(f"storage: write {name} record" for name in ("start", "commit", "expiry", "rollback")),
@@ -31,6 +33,8 @@ _RARE_STATES = {
     *(f"worker: receive {name}" for name in ("PhaseEnd", "Limit", "ReceiptRequest")),
     "coordinator: lose link",
 }
+# Most other states are frequent only at a start.
+_STEADY_PROBABILITIES = {"trainer: take step": 0.15, "trainer: save checkpoint": 0.08}
 _MAX_FAULT_SECONDS = 25  # Of `draw_duration`.
 
 
@@ -48,14 +52,14 @@ class ElasticFaultInjector(FaultInjector):
         if self._simulation.scheduler.time < self._resume_time:
             self._simulation.record_event(process, state)
             return None
-        if state == "trainer: take step":  # Most other states are frequent only at a start.
-            self._probabilities[process.launch, state] = 0.15
+        if state in _STEADY_PROBABILITIES:
+            self._probabilities[process.launch, state] = _STEADY_PROBABILITIES[state]
         return super().enter_state(state, process, operation)
 
     def _is_allowed(self, fault, process):
         if fault == "skipped_save" and process.launch.timeouts.checkpoint_seconds > 10:
             return False
-        return fault in self._enabled or fault in ("crash", "join", "abort_step", "rewind")
+        return fault in self._enabled or fault in _COMMON_FAULTS
 
     def _record_fault(self, state, fault, process):
         simulation = self._simulation
@@ -70,6 +74,7 @@ class ElasticFaultInjector(FaultInjector):
         launch, random = origin.launch, self._random
         workers = launch.list_workers()
         processes = workers + [worker.hosted for worker in workers if worker.hosted]
+        processes += [server for server in launch.servers if server.is_alive]
         if origin.is_alive and origin.machine:
             processes += [origin] * len(processes)
         if workers and launch.fault_count < launch.max_fault_count and not launch.is_finished:
@@ -81,7 +86,7 @@ class ElasticFaultInjector(FaultInjector):
         simulation, launch, random = self._simulation, target.launch, self._random
         worker = target.host if isinstance(target, CoordinatorProcess) else target
         workers, machine = launch.list_workers(), target.machine
-        neighbors = [other for other in launch.workers if other.machine is machine]
+        neighbors = [other for other in launch.workers if other.machine is machine] or [worker]
         end_time, lasting_seconds = simulation.scheduler.time + seconds, 0
         match fault:
             case "crash":
@@ -99,7 +104,9 @@ class ElasticFaultInjector(FaultInjector):
                 paused = [target] if fault == "pause" else neighbors + [w.hosted for w in neighbors]
                 for process in filter(None, paused):
                     process.pause(seconds)
-                if fault == "stale_member":  # It returns alone, with its old model and holdings.
+                if (
+                    fault == "stale_member" and worker in workers
+                ):  # It returns alone, with its old model and holdings.
                     rival_seconds = simulation.draw_duration()
                     worker.call_later(0, launch.form_rival_group, neighbors, rival_seconds)
                     lasting_seconds += rival_seconds
@@ -136,6 +143,8 @@ class ElasticFaultInjector(FaultInjector):
         match fault:
             case "join":
                 launch.add_workers(random.choice([1, 2, 4]))
+            case "add_server":
+                launch.add_server()
             case "departure":
                 worker.call_later(0, worker.session.announce_departure)
                 worker.call_later(seconds / 4, self._finish_departure, worker)
@@ -201,11 +210,10 @@ class ElasticFaultInjector(FaultInjector):
         checkpoint_id, skip_steps = random.choice(checkpoint_ids), None
         model, skipped_rows = monitor.checkpoints[checkpoint_id]
         has_one_order = all(other.order in (None, model.order) for other in simulation.launches)
-        if (
-            has_one_order
-            and not (model.order.job.is_elastic or skipped_rows)
-            and random.randrange(3)
-        ):
+        can_skip = not (
+            skipped_rows or (model.order.job.is_elastic and has_schedule(model.order.job))
+        )
+        if has_one_order and can_skip and random.randrange(4):
             start = model.step + random.randrange(3)
             skip_steps = range(start, min(start + 2, monitor.max_delivered_step + 1)) or None
         RollbackProcess(launch, checkpoint_id, skip_steps)

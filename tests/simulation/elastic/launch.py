@@ -48,10 +48,10 @@ class Launch:
         )
         self.saves_at_end = random.random() < 0.8
         self.fault_count, self.max_fault_count = 0, simulation.draw_fault_count()
-        self.workers, self.published_addresses = [], []
+        self.workers, self.servers, self.published_addresses = [], [], []
         self.group = self.order = self._stored_model = None
         self.skipped_steps = ()
-        self.is_finished = self.is_superseded = self.is_fenced = self.has_exited = False
+        self.is_finished = self.is_superseded = self.is_fenced = False
         self.has_divergent_owner, self.lineage_id = False, ""
         self.has_transform = any(s.has_filter for s in job.sources) or random.random() < 0.5
         self._rivals = []
@@ -64,6 +64,8 @@ class Launch:
             self, f"{self.settings} {vars(self) if simulation.is_verbose else ''}"
         )
         simulation.statistics["launches"] += 1
+        for _ in range(random.choice([0, 0, 0, 0, 1, 2])):
+            self.add_server()
         self._check_quorum()
 
     def create_group_log(self, store):
@@ -74,7 +76,7 @@ class Launch:
             writer_id,
             self._launch_time,
             retained_checkpoint_count=self.retained_checkpoint_count,
-            corpora=self.simulation.workload.describe_corpora(),
+            corpora=self.simulation.workload.describe_corpora(has_row_ids=True),
         )
         return GroupLog(store, settings)
 
@@ -86,6 +88,20 @@ class Launch:
             if index % self._machine_size == 0:
                 machine = Machine(f"host{len(self.simulation.workers)}")
             self.workers.append(WorkerProcess(self, machine))
+
+    def add_server(self):
+        """Start a worker that only owns splits."""
+
+        def finish(error):
+            self.simulation.record_event(server, f"FINISHED with {error!r}")
+            is_explained = not error or self.is_superseded or self._is_injected(error)
+            is_explained |= not self.order and self.simulation.monitor.has_takeover_since(self)
+            check_condition(is_explained, f"no fault explains server {server.name}'s {error!r}")
+            server.call_later(0, server.exit)
+
+        server = WorkerProcess(self, Machine(f"host{len(self.simulation.workers)}"))
+        self.servers.append(server)
+        server.session.serve_splits(self._random.choice([1, 4]), finish, server.get_time())
 
     def form_group(self, model=None, deviating_field=None):
         """Replace the current group. Wait for the next tick if too few workers answer."""
@@ -144,14 +160,19 @@ class Launch:
         if isinstance(error, RolledBackError | RunSupersededError):
             self.is_superseded |= not self.order and monitor.has_takeover_since(self)
             return self.is_superseded
-        if "injected" in text or (isinstance(error, TransformError) and self.has_divergent_owner):
+        if self._is_injected(error):
             return True
         if isinstance(error, GroupError):
             return not self.is_undisturbed(group)
         if isinstance(error, ConfigurationError):
-            return monitor.may_refuse_start(group)
+            is_too_late = not self.order and monitor.has_takeover_since(self)
+            return is_too_late or monitor.may_refuse_start(group)
         is_missing = type(error) is CheckpointError and "step log" in text
         return is_missing and monitor.may_lack_position(group)
+
+    def _is_injected(self, error):
+        is_divergence = isinstance(error, TransformError) and self.has_divergent_owner
+        return is_divergence or "injected" in str(error)
 
     def _replace_model(self, model):
         for worker in self.list_workers():
@@ -195,7 +216,8 @@ class Launch:
                 for worker in workers:
                     worker.call_later(0, worker.leave)
             if not any(worker.is_alive for worker in self.workers):
-                self.has_exited = True
+                for server in self.servers:
+                    server.call_later(0, server.exit)
                 return
         elif len(workers) < self.settings.replica_count:
             self.add_workers(random.choice([1, 2, 2, 3, 4]) * self.settings.replica_count)

@@ -8,6 +8,8 @@ from collections import Counter
 from types import SimpleNamespace
 from typing import NamedTuple
 
+import numpy as np
+
 from exactstream.checkpoint.bad_rows import iterate_segments
 from exactstream.checkpoint.encoding import read_object
 from exactstream.checkpoint.history import CheckpointHistory
@@ -15,6 +17,7 @@ from exactstream.checkpoint.log import read_record, read_records
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.records import CommitRecord, ExpiryRecord, RollbackRecord, StartRecord
 from exactstream.errors import CheckpointOutcomeUnknownError
+from exactstream.exchange.messages import MICROBATCH, OWNER
 from exactstream.order.steps import SOURCE_EPOCH, SOURCE_INDEX, SPLIT_ID
 from exactstream.step_log.segments import Segment
 from exactstream.storage import ObjectInfo
@@ -24,6 +27,10 @@ from tests.simulation.monitor import check_condition, check_equal, check_manifes
 from tests.simulation.workload import set_exclusion_levels
 from tests.support.memory_job import list_items
 from tests.support.sequential_model import divide_step
+
+
+class AmbiguousSkip(BaseException):
+    """Groups have had other items in a skipped step. The oracle ends the schedule there."""
 
 
 class SavedCheckpoint(NamedTuple):
@@ -173,6 +180,9 @@ class Monitor:
         dropped = (i for i in expected.dropped_items if i.split_id % world_size == member.rank)
         dropped_ids = {position for item in dropped for position, _ in item.tokens}
         check_equal(set(plan.dropped_row_ids), dropped_ids, "promise 7: the dropped rows")
+        servers = {server.worker for server in group.launch.servers}
+        owner_ids = np.frombuffer(plan.items, np.int64)[OWNER :: MICROBATCH + 1].tolist()
+        self._simulation.statistics["batches from split servers"] += bool(servers & {*owner_ids})
         self.max_delivered_step = max(self.max_delivered_step, plan.step)
         self._simulation.statistics["steps checked"] += 1
 
@@ -270,10 +280,40 @@ class Monitor:
 
     def _apply_rollback(self, rollback):
         model, skipped_rows = self.checkpoints[rollback.checkpoint_id]
-        rows = {step: model.order.run.list_rows(step) for step in rollback.skip_steps or ()}
+        rows = {step: self._list_skipped_rows(model, step) for step in rollback.skip_steps or ()}
         self.checkpoints[rollback.checkpoint_id] = SavedCheckpoint(model, rows | skipped_rows)
         self._simulation.statistics["skipped steps"] += len(rows)
         return rollback.checkpoint_id
+
+    def _list_skipped_rows(self, model, step):
+        """With `ElasticBatchSize`, they are those of the last group that has delivered `step`."""
+        cuts, order = set(), model.order
+        for group in reversed(self._simulation.groups) if order.job.is_elastic else ():
+            index = step - group.models[0].step
+            if index >= 0 and group.models[0].order is order and group.get_step(index):
+                cuts.add((group.models[index].item_count, len(group.steps[index].items)))
+                ancestor = group.models[index]
+                while ancestor.parent and ancestor.step > model.step:
+                    ancestor = ancestor.parent
+                if ancestor[:3] != model[:3]:
+                    cuts.add((-1, 0))  # The target is on another branch.
+                if all(member.finished_count > index for member in group.members):
+                    break
+        else:
+            cuts.add((-1, 0))
+        has_other_order = any(
+            launch.order not in (None, order) for launch in self._simulation.launches
+        )
+        if has_other_order or (
+            order.job.is_elastic and (len(cuts) > 1 or min(cuts)[0] < model.item_count)
+        ):
+            self._simulation.statistics["schedules that end at an ambiguous skip"] += 1
+            raise AmbiguousSkip
+        if not order.job.is_elastic:
+            return order.run.list_rows(step)
+        ((start, count),) = cuts
+        self._simulation.statistics["skipped steps: with ElasticBatchSize"] += 1
+        return order.run.list_item_rows(order.items[start : start + count])
 
     def _apply_commit(self, entry):
         group_number, count, model_index = json.loads(entry.metadata_json)

@@ -1,10 +1,10 @@
 """The simulated counterparts of `ElasticNetwork`, its coordinator process and the rollback."""
 
+import math
 from functools import partial
 from types import SimpleNamespace
 
 import msgspec
-import numpy as np
 
 from exactstream.checkpoint.history import append_rollback
 from exactstream.elastic.coordinator import GroupCoordinator
@@ -133,10 +133,10 @@ class WorkerProcess(MachineProcess):
         hello = Hello(self.worker, machine.name, settings.compute_digest(), address)
         max_bytes = simulation.random.choice([0, 1 << 30, 1 << 30])
         hello = msgspec.structs.replace(hello, settings=settings)
+        self._links, self._search, self._timer_time = {}, None, math.inf
         self.session = MemberSession(hello, self, launch.timeouts, max_bytes)
         self.owners = OwnerSet(partial(OwnerPipeline, self), self.session.send_to_leader)
         self.session.start(self.owners, SimulatedFetcher(self))
-        self._links, self._search, self._timer_time = {}, None, np.inf
         self.schedule_timer()
 
     def schedule_timer(self):
@@ -212,7 +212,7 @@ class WorkerProcess(MachineProcess):
 
     def _check_timers(self, time):
         if time == self._timer_time:
-            self._timer_time = np.inf
+            self._timer_time = math.inf
             self.session.check_timers(self.get_time())
             self.schedule_timer()
 
@@ -261,5 +261,10 @@ class RollbackProcess(MachineProcess):
     def _check_result(self, future):
         if error := future.exception():
             is_expired = self.checkpoint_id in self.simulation.monitor.expired_ids
-            check_condition(is_expired or "injected" in str(error), f"rollback raised {error!r}")
+            orders = {(o.order, *o.skipped_steps) for o in self.simulation.launches if o.order}
+            has_other_steps = len(orders) > 1 or self.launch.settings.job.is_elastic
+            is_ambiguous = has_other_steps and "is ambiguous" in str(error)
+            check_condition(
+                is_expired or is_ambiguous or "injected" in str(error), f"rollback raised {error!r}"
+            )
         self.terminate()

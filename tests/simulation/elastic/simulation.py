@@ -2,7 +2,7 @@
 
 import random
 from collections import Counter
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from unittest.mock import patch
 
 from greenlet import getcurrent
@@ -14,11 +14,11 @@ from exactstream.order.mixer import choose_column_stride
 from exactstream.order.state import BatchSizeTarget
 from tests.simulation.elastic.faults import ElasticFaultInjector
 from tests.simulation.elastic.launch import Launch
-from tests.simulation.elastic.monitor import Monitor
+from tests.simulation.elastic.monitor import AmbiguousSkip, Monitor
 from tests.simulation.monitor import check_condition
 from tests.simulation.scheduler import Scheduler
 from tests.simulation.simulation import Simulation
-from tests.simulation.workload import Workload
+from tests.simulation.workload import Workload, has_schedule
 
 _MAX_FAULTY_LAUNCH_COUNT, _MAX_LAUNCH_COUNT = 3, 8
 _HANG_SECONDS = 40  # After the last step, and the end of the last fault.
@@ -86,15 +86,18 @@ class ElasticSimulation(Simulation):
     def start_launch(self):
         """New exclusions, as after a takedown, or other settings start another lineage."""
         job = self._job
-        has_schedule = job.batch_size_changes or any(s.weight_changes for s in job.sources)
-        if self.launches and self.random.random() < 0.4 and not (job.is_elastic and has_schedule):
+        if (
+            self.launches
+            and self.random.random() < 0.4
+            and not (job.is_elastic and has_schedule(job))
+        ):
             self._job = self._draw_job()
         if len(self.launches) < _MAX_LAUNCH_COUNT:
             Launch(self, self._job)
 
     def _draw_job(self):
         job = self.workload.draw_settings(has_all_sources=True)
-        if not (job.batch_size_changes or any(s.weight_changes for s in job.sources)):
+        if not has_schedule(job):
             job = replace(
                 job, global_batch_size=-(-job.global_batch_size // self.random.choice([1, 2, 3]))
             )
@@ -117,6 +120,7 @@ class ElasticSimulation(Simulation):
             for name in _SNAPSHOT_MODULES:
                 stack.enter_context(patch(f"exactstream.{name}.SNAPSHOT_INTERVAL", interval))
             stack.enter_context(patch.object(lineage_store, "_READ_COUNT", 2 * interval))
+            stack.enter_context(suppress(AmbiguousSkip))
             stack.callback(self._terminate_processes)
             while not any(launch.is_finished and not launch.is_fenced for launch in self.launches):
                 check_condition(

@@ -1,0 +1,54 @@
+"""A quick set of elastic schedules. `python -m tests.simulation --elastic` runs 100,000."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from tests.simulation.elastic.faults import FAULTS
+from tests.simulation.elastic.simulation import ElasticSimulation
+from tests.simulation.runner import Summary, run_schedules
+
+REQUIRED_STATES = {
+    *(f"storage: write {name}" for name in ("step-log", "bad-rows", "manifests")),
+    *(f"storage: write {name} record" for name in ("start", "commit")),
+    *(f"coordinator: receive {name}" for name in ("GroupJoin", "PhaseSummary", "HoldingUpdate")),
+    *(f"worker: receive {name}" for name in ("GroupStart", "Grant", "Limit", "PhaseEnd")),
+    "coordinator: lose link",
+    "trainer: take step",
+}
+REQUIRED_STATISTICS = {
+    *(f"worker errors: {name}Error" for name in ("Group", "RolledBack", "RunSuperseded")),
+    *("launches: with another order", "skipped steps", "ownerships: with another transform"),
+    *("rows that only one host rejected", "batches from split servers"),
+}
+
+
+def test_schedules_keep_the_promises():
+    """Any change of the protocol changes the schedules, so their count follows the coverage."""
+    summary = Summary()
+    for seed in range(1000):
+        summary.add_summary(run_schedules([seed], ElasticSimulation))
+        if summary.failures:
+            pytest.fail(summary.failures[0], pytrace=False)
+        state_counts, kind_counts = summary.count_faults()
+        covered = +(state_counts + kind_counts + summary.statistics)
+        missing = {*REQUIRED_STATES, *REQUIRED_STATISTICS, *FAULTS} - covered.keys()
+        if seed >= 250 and not missing:
+            break
+    assert not missing
+
+
+def test_seed_replays_the_same_events_in_another_process(pytestconfig):
+    traces = [
+        subprocess.check_output(
+            [sys.executable, "-m", "tests.simulation", "--elastic", "--seed", "6"],
+            cwd=pytestconfig.rootpath,
+            env={**os.environ, "PYTHONHASHSEED": hash_seed},
+            text=True,
+        )
+        for hash_seed in ("1", "2")
+    ]
+    assert "FAULT" in traces[0]
+    assert traces[0] == traces[1]
