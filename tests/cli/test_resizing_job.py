@@ -2,10 +2,15 @@
 
 import json
 import shutil
+import socket
+import subprocess
+from contextlib import ExitStack
 
 import pytest
 
 from tests.cli.test_elastic_job import ELASTIC, PACKING, WEIGHTS, check_report, create_job
+from tests.support.consume_job import COMMAND
+from tests.support.loader_jobs import wait_until
 
 RESIZES = "--elastic --resize 7:1 --resize 13:3:9 --resize 17:3"
 
@@ -101,3 +106,20 @@ def test_run_fails_once_all_workers_are_dead(tmp_path):
 )
 def test_invalid_options_are_refused(resized_job, cli, command, options, message):
     assert message in cli.get_error(command, *resized_job.get_worker_arguments(options))
+
+
+def test_worker_of_another_machine_joins_a_live_job(tmp_path, monkeypatch):
+    monkeypatch.setenv("EXACTSTREAM_RUN_ID", "launch")
+    job = create_job(tmp_path, None)
+    with socket.create_server(("127.0.0.1", 0)) as free_socket:
+        address = f"127.0.0.1:{free_socket.getsockname()[1]}"
+    arguments = job.get_worker_arguments("--elastic --step-time 0.05 --epoch-count 1000")
+    commands = [["run", "--workers=1", f"--listen={address}"], ["consume", f"--barrier={address}"]]
+    with ExitStack() as stack:
+        for world_size, command in enumerate(commands, 1):
+            process = stack.enter_context(subprocess.Popen([*COMMAND, *command, *arguments]))
+            stack.callback(process.kill)
+            wait_until(lambda: len(job.read_events("join")) >= world_size * (world_size + 1) / 2)  # noqa: B023
+        batch_count = len(job.read_events("batch"))
+        wait_until(lambda: len(job.read_events("batch")) > batch_count + 10)
+    assert [run.world_size for run in check_report(job, allow_incomplete=True).runs] == [1, 2]
