@@ -220,6 +220,8 @@ class Production:
             self._planner = self._create_planner()  # Another coordinator has written them.
         else:
             planner.handle_segment()
+        for ownership in self.table.open.values():  # The log may now contradict its last report.
+            self._planner.check_progress(ownership.progress)
         if has_phases:
             self.send_phases()
         self._replica.release_items(self.window.released_item)
