@@ -41,15 +41,20 @@ ones were built, unless a row has figures.
 ## A slow owner
 
 One worker's slow transform delays every step, since each needs all splits. The leader samples five times a second which owners the next
-plan waits for. A worker that is among the last quarter for 2 s keeps 3/4, then 1/4, then none of its share, and regains one level
-after five minutes. A round counts for at most 0.75 s, because moving a split in the middle of a long row only starts that row again.
+plan waits for. A worker that has been among the last quarter for 2 s is at its limit. A round counts for at most 0.75 s of that,
+because moving a split in the middle of a long row only starts that row again.
+
+My first rule then lowered its share to 3/4, 1/4 and 0 in turn. It failed when all owners were overloaded and some had one split more:
+five equal workers were demoted six times, and the job took over 110 s instead of about 65. The leader now measures each owner's items
+per second. It demotes only one that has under 70% of the median of the owners' best speeds, and at once to a share that it can supply.
 
 `python -m benchmarks.slow_worker --steps 70`: 8 workers, steps of 0.5 s, a transform of 0.1 s a step, and 20 times that on one worker.
-The jobs alternated three times on a loaded machine, and delivered the same rows. The figures are seconds per step.
+The first two jobs alternated three times, and delivered the same rows. The last ran later, alone. The machine was loaded. The figures are seconds per step.
 
 | | 0-10 s | 10-20 s | 20-30 s | Later |
 |---|---|---|---|---|
 | Static | 10.1, 10.2, 10.1 | 2.05, 2.06, 2.13 | 2.06, 2.07, 2.08 | 2.04, 2.04, 2.09 |
-| Elastic | 2.24, 2.27, 2.85 | 0.75, 0.88, 0.97 | 0.52, 0.54, 0.53 | 0.51, 0.52, 0.52 |
+| Elastic, by levels | 2.24, 2.27, 2.85 | 0.75, 0.88, 0.97 | 0.52, 0.54, 0.53 | 0.51, 0.52, 0.52 |
+| Elastic, by speed | 0.92, 0.91, 0.87 | 0.51, 0.51, 0.51 | 0.51, 0.51, 0.51 | 0.53, 0.51, 0.51 |
 
-I did not examine the static job's slow first step. A job without `elastic=True` moves no split, and stays slow.
+Samples became cheaper between the last two rows, so the first column does not show the rule's own gain. A job without `elastic=True` moves no split, and stays slow.
