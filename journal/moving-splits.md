@@ -10,7 +10,7 @@ to the first offer delays the whole job, and until the new pipeline has caught u
 
 | Question | Options | Choice and reason |
 |---|---|---|
-| Adding splits to a worker | Add queues to the running `Sequencer`; start another pipeline | Another pipeline. The running one is up to 80 s and several phases ahead of the new splits, and all of its arrays assume one round and one phase. A pipeline from a logged state is a resume, which the tests already cover. |
+| Adding splits to a worker | Add queues to the running `Sequencer`; start another pipeline | Another pipeline. The running one is up to 110 s and several phases ahead of the new splits, and all of its arrays assume one round and one phase. A pipeline from a logged state is a resume, which the tests already cover. |
 | Where it runs | A process each; one thread that drives all by deadline; a thread each | A thread each, in the existing process. A process needs its imports and the transform, which take longer than the 0.5 s that a loss may cost. One thread would need a second driver beside `Pipeline`, and a slow local read would block all. |
 | Passing steps to the trainer | A shared-memory queue each; the process's socket | The socket. A queue frees its records in order, so pipelines cannot share one, and each would take descriptors and 256 MB of address space in both processes. Steps beyond the offers stay pickled in the pipeline process. |
 | A pipeline that is behind | Jump to the newest phase; repeat the logged ones | Repeat them, including their summary requests. Answering those evaluates the last rows of a pass, whose bad rows the change lists. `Sequencer` needed no change for a confirmation beyond its ready round. |
@@ -47,6 +47,20 @@ step wait. The cells have the log's shortest lead in seconds, and for how long i
 
 `Grant.starting_split_count` therefore tells a pipeline its share of the 64 MiB/s. Skipping the ramp was rejected, because its reads
 compete with those of the first step. After the loss of 62% of the splits, an outage of 60 s within the next half minute still stalls the job.
+
+## The horizon
+
+The log must last through an outage of 60 s, but it stops at each end of a source's epoch, until the tail and the next epoch's first rows are
+read and transformed. With a horizon of 80 s, an outage at 1,024 workers found a lead of 43 s, and stalled a step for 16 s. The simulation of
+`tests.simulation.epoch_ends`, with 18 GB, 32 ranks and an ownership's refills, gives these leads from step 160 to 420, in one run each:
+
+| Transformed and read ahead, s | Shortest lead, s | Requests |
+|---|---|---|
+| 80 and 120 | 51.5 | 457 |
+| The same, with small requests paced twice as fast | 51.5 | 462 |
+| **110 and 150** | 70.5 | 498 |
+
+Splits that move at the log's head therefore take effect 30 s later. The tables above were measured with 80 s.
 
 ## Costs
 

@@ -35,8 +35,8 @@ from exactstream.reading.tasks import RowTask, take_task
 
 _PLANNED_ROW_COUNT = 16_384  # Planned ahead of the demand, to amortize the cost of planning.
 _MIN_PLANNED_QUEUE_ROWS = 16
-# The step log then outlasts a store outage of 60 s, although refills and segments lag behind.
-_OWNER_RESULT_SECONDS = 80.0
+# The step log then outlasts a store outage of 60 s, although phases and refills hold it back.
+_OWNER_RESULT_SECONDS = 110.0
 _OWNER_TASK_SECONDS = 0.03  # A new ownership's first rows wait for the tasks of the others.
 _RESUME_BLOCK_SECONDS = 5.0  # The training time that a checkpoint's resume blocks cover.
 _RESUME_BLOCK_UPDATE_COUNT = 5  # How often they are recomputed within that time.

@@ -61,7 +61,10 @@ class PrefetchLimits:
         return self.depth.step_count >= (1 if self._prefetch_rows else 2)
 
     def count_read_ahead_steps(self) -> float:
-        return count_read_ahead_steps(self.depth.step_count, self.depth.steps_per_second)
+        depth = self.depth
+        return count_read_ahead_steps(
+            depth.step_count, depth.steps_per_second, depth.min_result_seconds
+        )
 
     def record_steps(self, step_count: int, now: float) -> None:
         """Update the estimates if they are due. Call this before any other method."""

@@ -18,6 +18,7 @@ from exactstream.reading.read_queue import ReadQueue, ReadRequest
 FIRST_STEP_COUNT = 20
 _URGENT_SECONDS = 4.0
 _READ_AHEAD_SECONDS = 120.0
+_READ_MARGIN_SECONDS = 40.0  # By which reads precede the transform at least.
 _FILL_FACTOR = 4  # The read-ahead bandwidth divided by the consumed bandwidth.
 _MIN_FILL_FACTOR = 2  # The same for small requests, whatever they cost the store.
 _MIN_FILL_BYTES_PER_SECOND = 64 << 20  # The minimum read-ahead bandwidth of all ranks together.
@@ -25,10 +26,13 @@ _MIN_CHARGED_BYTES = 256 << 10  # A smaller request costs a store about as much 
 _TIMER_SLACK_SECONDS = 0.05
 
 
-def count_read_ahead_steps(step_count: int, steps_per_second: float) -> float:
+def count_read_ahead_steps(
+    step_count: int, steps_per_second: float, result_seconds: float = 0
+) -> float:
     """Return how many steps to plan ahead by default, once `step_count` steps are consumed."""
+    seconds = max(_READ_AHEAD_SECONDS, result_seconds + _READ_MARGIN_SECONDS)
     reachable_count = FIRST_STEP_COUNT + _FILL_FACTOR * step_count
-    return min(max(FIRST_STEP_COUNT, _READ_AHEAD_SECONDS * steps_per_second), reachable_count)
+    return min(max(FIRST_STEP_COUNT, seconds * steps_per_second), reachable_count)
 
 
 @dataclass(slots=True)
