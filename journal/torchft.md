@@ -32,8 +32,8 @@ checked at every commit of every process, and each row at the end. Faults also h
 | The same, with spares | 29 | 21 | 5,590 | 0 | 62, 4 | 0.09, 1.8 |
 | Asynchronous, two processes per group | 36 | 14 | 9,111 | 0 | 184, 22 | 0.06, 2.0 |
 
-No loader raised anything but `GroupError`. Five earlier jobs with seed 0 and 250 faults were exact too. One found the livelock at step 0,
-and one ended because the controller parsed a partly written line.
+No loader raised anything but `GroupError`. Five earlier jobs with seed 0 and 250 faults were exact too. Two further ones did not finish:
+one found the livelock at step 0, and in the other the controller parsed a partly written line.
 
 | Other loaders, one run each | Faults | Never trained | Trained twice |
 |---|---|---|---|
@@ -41,7 +41,7 @@ and one ended because the controller parsed a partly written line.
 | The same, with an offset saved at every step | The same | 360 | 12 |
 | exactstream 0.2, with a commit at every step and a new loader at each change; 24,000 rows | 12 kills, 1 pause | 0 | 0 |
 
-The recipe for 0.2 is exact, but an earlier experiment on an idle machine measured 0.6 to 0.8 s for its step with a join on a local disk, and
+The recipe for 0.2 is exact, but an earlier experiment measured 0.6 to 0.8 s for its step with a join on a local disk, and
 1.6 to 2.3 s on MinIO with 30 ms of latency.
 
 ## torchtitan
