@@ -86,6 +86,8 @@ class Capacities:
             if not (round_index := ownership.progress.ready_round):
                 continue
             mark = self._marks.get(ownership.number) or _Mark(round_index, round_index, now)
+            if round_index < mark.last_round:  # A phase can end before a pipeline's ready round.
+                mark = _Mark(round_index, round_index, now, mark.speed)
             if round_index > mark.last_round and now >= mark.start_time + _SPEED_SECONDS:
                 item_count = len(ownership.split_ids) * (round_index - mark.start_round)
                 mark = _Mark(round_index, round_index, now, item_count / (now - mark.start_time))
