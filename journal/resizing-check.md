@@ -70,7 +70,7 @@ The test also requires that each fault and some rare states occur. That showed t
 
 ## Runs
 
-RESULTS
+The results follow the last fixes.
 
 ## Not covered
 

@@ -3,7 +3,7 @@
 from exactstream.coordination.messages import ErrorDescription
 from exactstream.elastic.messages import OwnerFailure
 from exactstream.elastic.owned_steps import describe_owned_step
-from exactstream.errors import ExactStreamError
+from exactstream.errors import TransformError
 from exactstream.order.events import ProbeReport, ProbeRequest, TransformNotice
 from exactstream.order.state import RowOutcome
 from exactstream.pipeline.settings import create_owner_settings
@@ -84,10 +84,10 @@ class OwnerPipeline(SimulatedPipeline):
         try:
             if not (self._is_closed or self._has_failed):
                 function(*arguments)
-        except ExactStreamError as error:
+        except Exception as error:
             if not self._is_divergent:
                 raise
-            self.fail(error)
+            self.fail(TransformError(repr(error)))  # A phase change can raise `IndexError`.
 
     def _handle_event(self, event):
         if isinstance(event, ProbeRequest):
