@@ -28,7 +28,8 @@ A rank has finished once it has used 98% of its CPU time. The shares cover the t
 the build's CPU time.
 
 - **The build with kills** waited. A rank first listed the leases after its own share, and then needed 120 s to see that one had expired. Ranks now watch the leases
-  while they work, and only a network file system keeps 120 s instead of 30.
+  while they work, and only a network file system keeps 120 s instead of 30. The tenth was not repeated. Afterwards, a thousandth on MinIO at a load
+  average of 80 took 62 s undisturbed, and 123 s without rank 0 of four, which repeated 12.6% of the bytes.
 - **The build and `verify`** are busy with Python's work for each row, 10 and 6 µs, and miss the limit by a factor of 20.
 - **12 workers** use 12 cores, which are busy. They do not divide the splits, so their items pass through the exchange, with 4.1 GB of traffic in each launch.
 - **The takedown** is one process; see [its journal](takedown-cost.md).
@@ -50,7 +51,7 @@ Both rows scale CPU time linearly to 2.4 billion rows. The second comes from 480
 | Short rows, 0.1 TB | 6.9 | 4.3 | 0.12 | 4.1 |
 | 40 TB | 420 | 280 | 23 | 100 |
 
-On 1,024 cores, 40 TB would thus take at most 25 minutes to build, if the store delivers 10 GB/s. `verify` runs on one machine: 3 hours on 32 cores, or 8 minutes for short rows.
+On 1,024 cores, 40 TB would thus take at most 25 minutes to build, if the store sustains 10 GB/s each way. `verify` runs on one machine: 3 hours on 32 cores, or 8 minutes for short rows.
 10,000 rows of that corpus would take about 75 CPU minutes and 93 GB of traffic to erase on S3.
 
 ## Not measured
