@@ -57,6 +57,16 @@ def test_checkpoint_waits_for_every_report_and_dependency(store, leader):
     assert [checkpoint.step for checkpoint in list_checkpoints(store.location)] == [2]
 
 
+def test_disconnected_member_without_a_dependency_result_blocks_no_later_checkpoint(store, leader):
+    leader.send_reports(2, has_dependency=True)
+    leader.checkpoints.disconnect_member(1)
+    assert ["connection was lost" in text for _, text in list_refusals(leader)] == [True] * 3
+    leader.send_reports(4)
+    leader.checkpoints.disconnect_member(1)
+    leader.checkpoints.advance(0)
+    assert [checkpoint.step for checkpoint in list_checkpoints(store.location)] == [4]
+
+
 def test_end_commits_the_complete_checkpoints_and_refuses_the_others(store, leader):
     leader.send_reports(2)
     leader.send_reports(4, [0, 1])

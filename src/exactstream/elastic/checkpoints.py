@@ -42,6 +42,7 @@ from exactstream.step_log.log import StepLog
 
 _FENCE_ERRORS = (GroupError, RunSupersededError, RolledBackError, CheckpointLocationLostError)
 _TIMER_SECONDS = 0.25
+DISCONNECT_REASON = "its connection was lost before its commit_after finished"
 END_REASON = "the group changed before it was complete"
 
 logger = logging.getLogger(__name__)
@@ -138,6 +139,12 @@ class GroupCheckpoints(CheckpointQuorum):
 
     def close_member(self, member_index: int) -> None:
         self.close_worker(member_index)
+
+    def disconnect_member(self, member_index: int) -> None:
+        """It sends no `DependencyResult` for its earlier reports, even if it connects again."""
+        for key, pending in list(self._pending.items()):
+            if member_index in pending.dependent_workers:
+                self.add_dependency_result(member_index, DependencyResult(key, DISCONNECT_REASON))
 
     def advance(self, now: float) -> None:
         if self._unsampled_names:

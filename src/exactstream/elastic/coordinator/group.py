@@ -17,7 +17,7 @@ from exactstream.coordination.messages import (
 )
 from exactstream.coordination.quorum import create_refusal
 from exactstream.coordination.stopping import StopCollector
-from exactstream.elastic.checkpoints import END_REASON, GroupCheckpoints
+from exactstream.elastic.checkpoints import DISCONNECT_REASON, END_REASON, GroupCheckpoints
 from exactstream.elastic.coordinator.plan_stream import PlanStream
 from exactstream.elastic.coordinator.plans import StepPlanner
 from exactstream.elastic.coordinator.production import Production
@@ -168,6 +168,13 @@ class Group:
         if worker.is_connected or worker.is_closing:
             del self._indices[worker.worker_id]
             self._close_member(index)
+        else:
+            self.checkpoints.disconnect_member(index)
+            self._held_reports += [
+                (index, DependencyResult(report.key, DISCONNECT_REASON))
+                for sender, report in self._held_reports
+                if sender == index and isinstance(report, CursorReport) and report.has_dependency
+            ]
 
     def add_farewell(self, index: int, step: int) -> None:
         """Dismiss the member once the others no longer need it for the steps before `step`."""
