@@ -127,8 +127,7 @@ class Dealer:
         if now < self._deal_time or not self._table.unchecked_splits:
             return []
         members, capacities = self._members, self._list_capacities()
-        usable_count = sum(not worker.heartbeat for worker in self._list_usable_workers())
-        is_cut_off = usable_count < _MIN_REMAINING_SHARE * len(members)
+        is_cut_off = sum(w.is_connected for w in members) < _MIN_REMAINING_SHARE * len(members)
         is_ending = any(w.is_closing and not w.hello.is_departing for w in members)
         if is_cut_off or not capacities or (is_ending and not is_awaited):
             self._deal_time = now + _LOSS_DELAY_SECONDS

@@ -248,11 +248,13 @@ class Leadership:
             self.production = None
 
     def _fail_group(self, run_number: int, error: Exception) -> None:
-        if isinstance(error, GroupError):
-            if self._last_group and self._last_group.run_number == run_number and not self._starter:
-                self._handle_fence_error(error)
-        else:
+        if not isinstance(error, GroupError):
             self._end_launch(error)
+        elif self._last_group and self._last_group.run_number == run_number:
+            if self._starter:  # The newer start record may be this coordinator's own.
+                self._end_group(error)
+            else:
+                self._handle_fence_error(error)
 
     def _end_group(self, error: BaseException) -> None:
         if group := self.group:
@@ -325,8 +327,12 @@ class Leadership:
             if group.last_run_number:  # A rollback may be why the position is unknown.
                 check = partial(self._group_log.check_survivors, group.last_run_number)
                 self._submit_task(check, partial(_fail_joins, group, error))
-            else:
+            elif self.production or group.has_reread_launch:
                 group.fail_joins(error)
+            else:  # Another launch may have committed since the point was read.
+                group.has_reread_launch = True
+                self._complete_groups.appendleft(group)
+                self._read_launch()
             return
         replica.is_stale |= not self.production
         self._submit_task(partial(starter.append_record, self._group_log), starter.set_record)

@@ -75,6 +75,7 @@ class PendingGroup:
     joins: dict[int, tuple[Worker, GroupJoin]] = field(default_factory=dict)
     position: Position | None = None
     has_requested_host: bool = False
+    has_reread_launch: bool = False
     _missing_description: str = ""
     _description_time: float = -math.inf
 
