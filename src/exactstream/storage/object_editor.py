@@ -6,13 +6,14 @@ import threading
 import time
 from contextlib import ExitStack, suppress
 from functools import cached_property, lru_cache, partial
-from typing import IO, Any
+from typing import IO, TYPE_CHECKING, Any, cast
 
 from exactstream.errors import StorageError
 from exactstream.storage.base import Store
-from exactstream.storage.remnants import send_botocore_request
-from exactstream.storage.remote import RemoteStore
 from exactstream.storage.temporary_file import open_temporary_file
+
+if TYPE_CHECKING:  # A worker that reads a local index does not import obstore.
+    from exactstream.storage.remote import RemoteStore
 
 logger = logging.getLogger(__name__)
 
@@ -76,7 +77,7 @@ class ObjectEditor(ExitStack):
 
     def start_editing(self) -> None:
         self._is_editing = True
-        is_s3 = isinstance(self._store, RemoteStore) and self._store.s3_settings
+        is_s3 = self._store.is_remote and cast("RemoteStore", self._store).s3_settings
         if not (is_s3 and self._version and self._part_count >= _MIN_PART_COUNT):
             self._download_object()
 
@@ -122,8 +123,9 @@ class ObjectEditor(ExitStack):
         return parts.start * self._part_bytes, min(parts.stop * self._part_bytes, self.size)
 
     def _upload_local_parts(self) -> None:
-        store = self._store
-        assert isinstance(store, RemoteStore)
+        from exactstream.storage.remnants import send_botocore_request
+
+        store = cast("RemoteStore", self._store)
         with _CLIENT_LOCK:
             client = _create_client(store, time.monotonic() // _CLIENT_LIFETIME_SECONDS)
         target = {"Bucket": store.url.bucket, "Key": store.url.key_prefix + self._name}
@@ -163,7 +165,7 @@ class ObjectEditor(ExitStack):
 
 
 @lru_cache(maxsize=1)
-def _create_client(store: RemoteStore, _period: float) -> Any:
+def _create_client(store: "RemoteStore", _period: float) -> Any:
     assert store.s3_settings
     client = store.s3_settings.create_botocore_client()
     client.meta.events.register("before-sign.s3.UploadPart", _remove_expect_header)

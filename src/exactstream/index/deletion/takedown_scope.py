@@ -85,8 +85,8 @@ class TakedownScope:
         sizes: dict[str, int | None] = {}  # By URL, since builds share files.
         for build in self.builds:
             files = [file for file in build.list_files() if file.file_id in self.tombstones]
-            urls = {file.path: f"{build.data_location}/{file.path}" for file in files}
             try:
+                urls = {file.path: f"{build.data_location}/{file.path}" for file in files}
                 if paths := [path for path, url in urls.items() if url not in sizes]:
                     store = build.data_store
                     read_size, is_slow = partial(_read_size, store), store.has_high_latency
