@@ -8,6 +8,7 @@ import pytest
 from exactstream import Loader, TokenFileOptions, build_index
 from exactstream.errors import ConfigurationError
 from exactstream.formats import token_array
+from exactstream.index.history.key_lookup import KeyLookup
 from exactstream.index.keys.row_digests import RowHasher
 from tests.support.progress import save_progress
 from tests.token_formats.test_writers import encode_llm_c_header
@@ -22,13 +23,14 @@ OPTIONS = TokenFileOptions("uint16", row_length=100)
 
 
 def build_old_index(directory, monkeypatch, header):
-    """Imitate index version 2, which has no digests and reads only NumPy's header."""
+    """Imitate index version 2, which has no digests or lookups, and reads only NumPy's header."""
     (directory / "data").mkdir()
     (directory / "data/a.bin").write_bytes((TOKENS + 2000).tobytes())
     (directory / "data/b.bin").write_bytes(header + TOKENS.tobytes())
     with monkeypatch.context() as patches:
         patches.setattr(token_array, "read_array_header", lambda *_: None)
         patches.setattr(RowHasher, "get_digests", lambda _: {})
+        patches.setattr(KeyLookup, "run_phases", lambda *_: None)
         build_index(directory / "data", directory / "index", token_files=OPTIONS)
     return directory / "index"
 
