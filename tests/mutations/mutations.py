@@ -68,7 +68,8 @@ MUTATIONS = [
         "                reports[worker] = next(replicas, old)\n"
         "            if len(pending.reports) < self._settings.worker_count:\n",
         _SIMULATION_TEST,
-        "the reporting workers|unconsumed positions|did not call save_checkpoint|listed bad rows",
+        "the reporting workers|unconsumed positions|did not call save_checkpoint|listed bad rows"
+        "|is outside split",
     ),
     Mutation(
         "drop_fencing",

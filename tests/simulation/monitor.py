@@ -385,6 +385,12 @@ class Monitor:
             and {k for k in steps if run.receivers.get(k) and k < status.consumed_step}
             - run.resumed.skipped_rows.keys()
         ]
+        started_runs = [  # The same for any step. Only the last fallback uses them.
+            run
+            for run in stop_steps
+            if (status := self._read_status(rollback, run, object_names))
+            and any(ranks and k < status.consumed_step for k, ranks in run.receivers.items())
+        ]
         for step in steps:
             runs = [
                 run
@@ -396,7 +402,7 @@ class Monitor:
             runs += [
                 run
                 for run, stop in stop_steps.items()
-                if stop > run.resumed.state.step or run is saved.run
+                if stop > run.resumed.state.step or run is saved.run or run in started_runs
             ]
             expected = self._list_run_rows(saved, step, runs[0], is_replayed=False)
             check_equal(

@@ -52,3 +52,16 @@ def test_seed_replays_the_same_events_in_another_process(pytestconfig):
     ]
     assert "FAULT" in traces[0]
     assert traces[0] == traces[1]
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(152, id="commit_after_result_lost_with_a_link"),
+        pytest.param(103_141, id="only_split_servers_have_working_pipelines"),
+        pytest.param(108_020, id="launch_read_before_the_latest_checkpoint"),
+    ],
+)
+def test_schedule_that_found_a_bug(seed):
+    """Each fails without its fix only as long as no change of the protocol shifts its schedule."""
+    assert run_schedules([seed], ElasticSimulation).failures == []
