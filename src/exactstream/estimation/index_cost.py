@@ -27,6 +27,8 @@ from exactstream.index.shuffled.groups import (
     MAX_OBJECT_COUNT,
     divide_scan_by_groups,
 )
+from exactstream.index.shuffled.partitions import ROW_OVERHEAD_BYTES
+from exactstream.index.shuffled.writer import MAX_BATCH_BYTES
 from exactstream.storage import StorageOptions, Store, open_store
 
 _MIN_SAMPLE_FILE_COUNT = 4
@@ -124,11 +126,13 @@ def estimate_index(
     if root.copy:
         spool_bytes = root.decoded_byte_count / sampled_bytes * max(wave_sizes, default=0)
         object_count = sum(group.object_count for group in root.copy.groups)
-        object_bytes = root.sidecar_byte_count / object_count
         group_bytes = min(data_bytes, GROUP_FILE_COUNT * data_bytes / len(files))
-        object_bytes = max(
-            object_bytes, root.sidecar_byte_count * group_bytes / sampled_bytes / MAX_OBJECT_COUNT
-        )
+        object_share = max(1 / object_count, group_bytes / sampled_bytes / MAX_OBJECT_COUNT)
+        # A process spills the staged rows of an object that has several batches.
+        batch_bytes = object_share * (root.decoded_byte_count + ROW_OVERHEAD_BYTES * root.row_count)
+        is_spilled = staged_share and batch_bytes > MAX_BATCH_BYTES
+        total_bytes = root.decoded_byte_count if is_spilled else root.sidecar_byte_count
+        object_bytes = object_share * total_bytes
         upload_bytes = max(upload_bytes * bool(staged_share), process_count * object_bytes)
     staged_bytes = (peak_byte_count - byte_count) * (staged_share or 1)
     return IndexEstimate(

@@ -205,11 +205,10 @@ class TableTask(NamedTuple):
         order = keys & ~index_mask
         order |= np.arange(len(keys))
         order.sort()
-        repeated = np.flatnonzero(order[1:] ^ order[:-1] <= index_mask)
-        repeated = np.union1d(repeated, repeated + 1)
+        is_tied = order[1:] ^ order[:-1] <= index_mask
+        repeated = np.flatnonzero(np.append(is_tied, False) | np.append(False, is_tied))
         order &= index_mask
-        tied = order[repeated]
-        order[repeated] = tied[np.lexsort([rows[tied], tags[rows[tied]], keys[tied]])]
+        order[repeated] = (tied := order[repeated])[keys[tied].argsort(kind="stable")]
         keys[:], rows[:] = keys[order], rows[order]
         del order
         values = np.stack([keys[repeated], tags[rows[repeated]]])
