@@ -40,6 +40,12 @@ def without_step_log(monkeypatch):
     monkeypatch.setattr(StepLogWriter, "start", lambda *_: None)
 
 
+@pytest.fixture(params=[True, False], ids=["logged", "replayed"])
+def with_and_without_step_log(request):
+    if not request.param:
+        request.getfixturevalue("without_step_log")
+
+
 @pytest.fixture(
     params=[
         True,

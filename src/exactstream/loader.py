@@ -353,7 +353,7 @@ class Loader:
     ) -> Future[Checkpoint]:
         """Start a checkpoint. Every worker calls this after the same step.
 
-        It blocks only while 16 earlier checkpoints are pending, until the oldest has an outcome.
+        It blocks only while 64 earlier checkpoints are pending, until the oldest has an outcome.
 
         Args:
             metadata: A JSON-serializable value. That of rank 0 is stored.

@@ -181,14 +181,30 @@ def test_killed_takedown_under_load_leaves_no_marker_and_loses_no_row(location):
 def test_second_takedown_redacts_a_redacted_segment(location, cli):
     run_first_steps(location, 1)
     row_ids = sorted(read_messages(location / "run"))
+    quoted_ids = find_numbers(location / "run")
+    logged_ids = find_numbers(location / "run/step-log")  # Also bad rows after the checkpoint.
+    assert quoted_ids == {*row_ids, *logged_ids} <= BAD_ROW_IDS
     (location / "ids.csv").write_text(f"row_id\r\n{row_ids[1]}\r\n")
     command = ["remove-copies", location / "index", "--checkpoint-location", location / "run"]
     output = cli.get_text(*command, "--row-ids", row_ids[0])
     assert f"0.jsonl.zst: row indices [{row_ids[0]}]" in output and "run/bad-rows/" in output
     cli.get_text(*command, "--row-id-file", location / "ids.csv")
-    # The step log also has the messages of bad rows after the checkpoint.
-    assert find_numbers(location / "run") & set(row_ids) == set(row_ids[2:])
+    assert find_numbers(location / "run") == quoted_ids - set(row_ids[:2])
     assert sorted(read_messages(location / "run")) == row_ids
+
+
+def test_takedown_redacts_bad_rows_that_only_the_step_log_has(location):
+    run_first_steps(location, 1)
+    listed_ids = set(read_messages(location / "run"))
+    with open_loader(location) as loader:
+        assert list(loader)[-1].next_position  # It waits until all steps are logged.
+    assert find_numbers(location / "run") == BAD_ROW_IDS != listed_ids
+    remove_copies(
+        location / "index",
+        row_ids=BAD_ROW_IDS - listed_ids,
+        checkpoint_locations=[location / "run"],
+    )
+    assert find_numbers(location / "run") == listed_ids
 
 
 def test_redacted_segment_of_another_checkpoint_is_refused(location):

@@ -1,5 +1,6 @@
 """A row outside the sample becomes good or bad while a later skip is pending."""
 
+import threading
 from contextlib import suppress
 from itertools import islice
 
@@ -53,6 +54,20 @@ def test_replay_refuses_other_bad_rows(arguments, old_ids, new_ids, step_counts)
     _, original = roll_back_job(arguments, old_ids, step_counts)
     with pytest.raises(TransformError, match="cannot find the rows of skip_steps: row 41 "):
         run_steps(arguments, 20, transform=reject_rows(new_ids))
+    steps, _ = run_steps(arguments, 20, transform=reject_rows(old_ids))
+    assert all(steps.get(n) == (None if n in SKIPPED_STEPS else original[n]) for n in original)
+
+
+@CHANGES
+def test_logged_skip_refuses_other_bad_rows(arguments, old_ids, new_ids):
+    (_, original), row_ids = roll_back_job(arguments, old_ids), set()
+    with (
+        pytest.raises(TransformError, match="Restore the transform"),
+        Loader(**arguments, transform=reject_rows(new_ids)) as loader,
+    ):
+        for batch in islice(loader, 20):
+            row_ids.update(batch.row_ids)
+    assert row_ids.isdisjoint({*original[12], *original[13]})
     steps, _ = run_steps(arguments, 20, transform=reject_rows(old_ids))
     assert all(steps.get(n) == (None if n in SKIPPED_STEPS else original[n]) for n in original)
 
@@ -174,6 +189,23 @@ def test_later_bad_rows_do_not_change_the_replay_of_a_packed_tail(
     assert run_packed_steps(tail_arguments, old_ids)[0] == original
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ranks check no step after the skip")
+def test_later_bad_rows_move_no_row_of_a_logged_skip_to_a_later_step(tail_arguments, request):
+    def deliver_rows(loader):
+        with suppress(TransformError):  # The owner's error would race with the other's delivery.
+            for batch in loader:
+                row_ids.extend(row_id for row in batch.rows for row_id in row.row_ids)
+        barrier.wait()
+
+    _, checkpoint = run_packed_steps(tail_arguments, [], 190)
+    original, _ = run_packed_steps(tail_arguments, [], 9)
+    skip_steps(tail_arguments, checkpoint, range(197, 198))
+    request.getfixturevalue("without_step_log")  # So would the run's comparison with the log.
+    row_ids, barrier = [], threading.Barrier(2, timeout=60)
+    run_ranks(2, deliver_rows, **tail_arguments, transform=reject_rows([402, 403]))
+    assert set(row_ids).isdisjoint(original[197])
+
+
 @pytest.mark.usefixtures("without_step_log")
 def test_refused_replay_of_a_tail_can_be_replaced_by_a_wider_skip(tail_arguments):
     _, checkpoint = run_packed_steps(tail_arguments, [], 190)
@@ -200,7 +232,7 @@ def test_later_bad_rows_change_no_replay_of_a_tail_without_a_checkpoint(tail_arg
         assert set(list_row_ids(steps)).isdisjoint(original[197])
 
 
-@pytest.mark.usefixtures("without_step_log")
+@pytest.mark.usefixtures("with_and_without_step_log")
 def test_a_skip_needs_no_excluded_file_of_later_steps(tail_arguments, tmp_path):
     def create_sources(**changes):
         return {"a": Source(index_location, {0: 3, 6: 2}, **changes), "b": other_source}

@@ -1,4 +1,4 @@
-"""The replay with which the first run after a rollback finds rows that no step log has."""
+"""The first run after a rollback finds the skipped rows in the step log, or by a replay."""
 
 import json
 import random
@@ -29,9 +29,8 @@ from tests.support.skip_jobs import (
     skip_steps,
 )
 
-pytestmark = pytest.mark.usefixtures("without_step_log")
 
-
+@pytest.mark.usefixtures("with_and_without_step_log")
 def test_an_unchanged_run_transforms_each_row_once(arguments):
     def count_row(row):
         counts[row["id"]] += 1
@@ -49,6 +48,7 @@ def test_an_unchanged_run_transforms_each_row_once(arguments):
 
 
 @pytest.mark.parametrize("read_only", [False, True])
+@pytest.mark.usefixtures("without_step_log")
 def test_replayed_steps_beyond_max_bytes_are_read_again(arguments, read_only):
     original = roll_back_finished_job(arguments, range(20, 22))
     options = LoaderOptions(prefetch=PrefetchOptions(max_bytes=1000))
@@ -60,6 +60,7 @@ def test_replayed_steps_beyond_max_bytes_are_read_again(arguments, read_only):
 
 @pytest.mark.parametrize(("world_size", "replica_count"), [(9, 1), (2, 2)])
 @pytest.mark.parametrize("batch_size", [16, 20])
+@pytest.mark.usefixtures("with_and_without_step_log")
 def test_replay_with_a_coordinator_process_or_replicas(
     arguments, world_size, replica_count, batch_size
 ):
@@ -78,6 +79,7 @@ def test_replay_with_a_coordinator_process_or_replicas(
     assert sorted(chain(*results)) == sorted(expected * replica_count)
 
 
+@pytest.mark.usefixtures("without_step_log")
 def test_after_the_first_run_the_file_and_the_transform_can_go(tmp_path, arguments):
     index_location = create_corpus(tmp_path, 600)
     arguments |= {"index_location": index_location, "transform": dict}
@@ -97,6 +99,7 @@ def test_after_the_first_run_the_file_and_the_transform_can_go(tmp_path, argumen
     assert list_row_ids(steps) == [i for i in list_row_ids(original, range(20, 24)) if i >= 200]
 
 
+@pytest.mark.usefixtures("with_and_without_step_log")
 def test_the_replay_reads_the_copy_of_a_deleted_file(tmp_path, arguments):
     (tmp_path / "data").mkdir()
     for number in range(3):
@@ -117,6 +120,7 @@ def test_the_replay_reads_the_copy_of_a_deleted_file(tmp_path, arguments):
     [{"columns": ["text"]}, {"filter": lambda row: "text" in row}],
     ids=["columns", "filter"],
 )
+@pytest.mark.usefixtures("with_and_without_step_log")
 def test_the_replay_ignores_new_columns_and_filters(tmp_path, arguments, change):
     index_location = create_corpus(
         tmp_path, 600, create_row=lambda i: {"text": ""} if i % 9 else {}
@@ -127,6 +131,7 @@ def test_the_replay_ignores_new_columns_and_filters(tmp_path, arguments, change)
     assert list_row_ids(steps) == [i for i in list_row_ids(original, range(20, 24)) if i % 9]
 
 
+@pytest.mark.usefixtures("without_step_log")
 def test_an_error_in_a_skipped_step_does_not_consume_the_batch_before_it(arguments, monkeypatch):
     def fail_step(queue, entry, add_step=StepQueue.add_step):
         if entry.step.row_ids[0] == steps[6][0]:
@@ -151,6 +156,7 @@ def test_an_error_in_a_skipped_step_does_not_consume_the_batch_before_it(argumen
 
 @pytest.mark.parametrize("empty_run_versions", [["v1"], ["v2"], ["v2", "v1"]])
 @pytest.mark.parametrize("first_step_count", [2, None])
+@pytest.mark.usefixtures("without_step_log")
 def test_the_replay_needs_no_transform_of_a_run_without_rows(
     arguments, first_step_count, empty_run_versions
 ):

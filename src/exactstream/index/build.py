@@ -182,7 +182,8 @@ def build_index(
             return once the index is published. Those that remain finish the work of the others.
         world_size: The number of callers. It is never read from the environment.
         timeout_seconds: How long a rank waits while no task finishes, before it repeats the tasks
-            of a rank that is alive. For one that is gone, it waits half as long, or 120 s at most.
+            of a rank that is alive. For one that is gone, it waits half as long, but at most 30 s,
+            or 120 s on a network file system.
         storage_options: Retry and connection settings for both locations.
         report_progress: Called with this rank's finished and total byte counts in each phase.
 
