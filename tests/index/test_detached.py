@@ -2,8 +2,10 @@
 
 import json
 import random
+import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from itertools import islice
 from pathlib import Path
 
@@ -134,3 +136,53 @@ def test_lost_objects_of_deleted_files_are_named(pattern):
     with pytest.raises(DataError, match=r"restore .*all originals"):
         run_build()
     assert read_keys() == list(range(200))
+
+
+@pytest.mark.parametrize("key_columns", [None, ["id"]])
+@pytest.mark.parametrize("is_unselected", [False, True])
+def test_files_are_dropped_only_with_a_confirmation(key_columns, is_unselected):
+    run_build(detach=True, key_columns=key_columns)
+    options = {"key_columns": key_columns, "pattern": "[cd]*" if is_unselected else "*"}
+    if not is_unselected:
+        shutil.rmtree("data")
+    write_file("c" if is_unselected else "a", range(200, 300))
+    write_file("d" if is_unselected else "b", range(300, 400))
+    with pytest.raises(DataError, match=r"would drop 2 .*\['a\.jsonl', 'b\.jsonl'\]") as error:
+        run_build(**options)
+    assert read_keys() == list(range(200))
+    (key,) = re.findall(r"--confirm-deletions=(\w+)", str(error.value))
+    summary = run_build(confirm_deletions=key, **options)
+    assert summary.unconfirmed_paths == ([] if key_columns else ["a.jsonl", "b.jsonl"])
+    assert read_keys() == list(range(200, 400))
+
+
+def test_error_for_a_damaged_block_does_not_advise_deleting_the_only_copy():
+    run_build(detach=True)
+    shutil.rmtree("data")
+    (path,) = Path("index").glob("copies/*/0")
+    path.write_bytes(path.read_bytes()[:-9] + bytes(9))
+    with pytest.raises(DataError, match=r"restore it\. Only if all original files still exist"):
+        read_keys()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only bulk copies count as reshards")
+def test_reshard_into_small_files_repeats_no_row():
+    run_build(detach=True)
+    shutil.rmtree("data")
+    write_file("c", range(0, 200, 2))
+    write_file("d", range(1, 200, 2))
+    with suppress(DataError):
+        run_build()
+    assert read_keys() == list(range(200))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recovered root is not detached")
+def test_recovery_of_a_damaged_index_keeps_the_deleted_files():
+    run_build(detach=True)
+    shutil.rmtree("data")
+    for pattern in ("exactstream-index", "exactstream-backup", "tables/*/backup-*"):
+        (path,) = Path("index").glob(pattern)
+        path.write_bytes(b"damaged")
+    write_file("c", range(200, 300))
+    run_build(allow_damaged_index=True)
+    assert read_keys() == list(range(300))

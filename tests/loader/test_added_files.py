@@ -3,6 +3,7 @@
 import json
 import random
 import re
+from contextlib import suppress
 from itertools import islice
 from pathlib import Path
 
@@ -176,3 +177,33 @@ def test_rollback_skips_added_rows_and_keeps_their_build():
     keys += read_keys(sources, global_batch_size=4)
     assert max(skipped_keys) >= 100
     assert sorted(keys + skipped_keys) == list(range(200))
+
+
+@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="the latest build is checked")
+def test_added_source_resumes_after_a_build_without_its_files():
+    write_file("a", range(100))
+    first = run_build()
+    keys = read_keys("index", 1)
+    write_file("b", range(100, 200))
+    run_build()
+    sources = {"default": Source("index"), "new": Source("index", added_after=first)}
+    keys += read_keys(sources, 1)
+    run_build(exclude="b.jsonl")
+    assert sorted(keys + read_keys(sources)) == list(range(200))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only new sources are checked")
+def test_paused_added_source_shares_no_row_with_a_new_source():
+    write_file("other", range(1000, 1100))
+    build_index("data", "other-index", process_count=1, always_copy=True, detach=True)
+    Path("data/other.jsonl").unlink()
+    write_file("a", range(100))
+    first = run_build()
+    write_file("b", range(100, 200))
+    run_build()
+    sources = {"other": Source("other-index"), "new": Source("index", 0, added_after=first)}
+    keys = read_keys(sources, 1)
+    sources |= {"new": Source("index", added_after=first), "all": Source("index")}
+    with suppress(ConfigurationError):
+        keys += read_keys(sources)
+    assert len(keys) == len(set(keys))

@@ -19,6 +19,7 @@ from exactstream.index.building.build_plan import (
 from exactstream.index.building.copy_decision import needs_copy
 from exactstream.index.building.detached import (
     ReadBackTask,
+    check_dropped_files,
     check_read_back,
     check_repeated_files,
     plan_read_back_tasks,
@@ -308,6 +309,8 @@ class RankBuilder:
             files, summaries = collect_files(plan, previous_files, store)
             if has_copy := plan.is_copy_certain or needs_copy(plan.options, summaries):
                 files = set_copy_checksums(plan, files, summaries)
+            build = plan.previous_build and plan.previous_build.find_build(store.location)
+            check_dropped_files(build, files, plan.confirmation_key)
             table = self._create_file_table(previous_files, files, summaries)
             check_repeated_files(plan.files, table.files, summaries, previous_files)
             check = BuildCheck(plan, previous_files, table, summaries, store, options)

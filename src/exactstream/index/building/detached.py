@@ -117,6 +117,28 @@ def check_repeated_files(
                 )
 
 
+def check_dropped_files(
+    build: PreviousBuild | None, files: Sequence[IndexedFile], confirmation_key: str
+) -> None:
+    """Raise `DataError` if `files` lack one of a detached `build`, unless that is confirmed.
+
+    A new file at a deleted original's path looks like an edit. The key differs from that of
+    `compute_confirmation_key`, so it clears no `may_be_edited`.
+    """
+    if not (build and build.root.is_detached):
+        return
+    file_ids = {file.file_id for file in files}
+    dropped_files = [f for f in build.table.files if f.row_count and f.file_id not in file_ids]
+    key = compute_key("dropped", [file.file_id for file in dropped_files])[:16]
+    if dropped_files and confirmation_key != key:
+        raise DataError(
+            f"this build would drop {len(dropped_files)} replaced or unselected file(s) of the "
+            f"detached index at {build.location}, such as {[f.path for f in dropped_files[:10]]}. "
+            "To keep their rows, give new rows new paths, and select those files or delete them. "
+            f"To drop them, build with confirm_deletions (--confirm-deletions={key})"
+        )
+
+
 def warn_of_builds_in_place(store: Store, options: StorageOptions | None) -> None:
     with suppress(DataError), open_builds(store, options) as builds:
         if fingerprints := [build.fingerprint for build in builds if not build.copy_reader]:

@@ -112,6 +112,6 @@ def create_copy_damage_error(store: Store, name: str, block_start: int | None = 
     reason = f"the block at byte {block_start} fails its checksum"
     return DataError(
         f"the index object {store.location}/{name} is damaged: "
-        f"{'it is missing or truncated' if block_start is None else reason}; delete it and build "
-        "the index again"
+        f"{'it is missing or truncated' if block_start is None else reason}; restore it. "
+        "Only if all original files still exist, delete it and build the index again"
     )

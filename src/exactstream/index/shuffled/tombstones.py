@@ -210,7 +210,8 @@ class GroupObjects:
             if is_selected.sum() != expected_counts[index]:  # The block names its own rows.
                 raise DataError(
                     f"the block at byte {start} of {store.location}/{name} has other rows than its "
-                    "group's manifest gives it; delete the object and build the index again"
+                    "group's manifest gives it; restore the object. Only if all original files "
+                    "still exist, delete it and build the index again"
                 )
             if len(indices := np.flatnonzero(is_selected & ~decoded.is_erased)):
                 yield _SelectedBlock(start, block, seed, decoded, indices)
