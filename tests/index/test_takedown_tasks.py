@@ -21,6 +21,7 @@ from tests.support.marker_search import find_markers
 
 ROW_COUNT = 12_000
 # Prints each object before its upload, and sends itself the signal argv[2] before upload argv[3].
+# It exits after upload argv[5].
 CALL = """
 import os, sys
 from exactstream import remove_copies
@@ -37,6 +38,8 @@ def print_and_upload(editor):
     if len(names) == int(sys.argv[3]):
         os.kill(os.getpid(), int(sys.argv[2]))
     upload_changes(editor)
+    if len(names) == int(sys.argv[5]):
+        os._exit(1)
 
 ObjectEditor.upload_changes = print_and_upload
 remove_copies(sys.argv[1], paths=["1.jsonl.zst"])
@@ -64,8 +67,11 @@ def index_location(request, tmp_path, monkeypatch):
     return create_index(request.getfixturevalue("bucket").url if is_remote else tmp_path)
 
 
-def start_call(index_location, signal_number=0, upload_number=0, timeout_seconds=600):
-    arguments = map(str, (index_location, int(signal_number), upload_number, timeout_seconds))
+def start_call(
+    index_location, signal_number=0, upload_number=0, timeout_seconds=600, last_upload_number=0
+):
+    values = index_location, int(signal_number), upload_number, timeout_seconds, last_upload_number
+    arguments = map(str, values)
     return subprocess.Popen([sys.executable, "-c", CALL, *arguments], stdout=subprocess.PIPE)
 
 
@@ -112,6 +118,20 @@ def test_paused_call_is_overtaken_and_restores_no_row_of_a_later_takedown(
             paused.send_signal(signal.SIGCONT)
         paused.communicate()
     assert paused.returncode == 0
+    assert set(map(int, find_markers(index_location))) == set(range(ROW_COUNT // 3))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an upload has no precondition")
+def test_paused_call_that_is_killed_after_its_upload_restores_no_row(index_location, monkeypatch):
+    monkeypatch.setattr(takedown_tasks, "_TIMEOUT_SECONDS", 1.0)
+    with start_call(index_location, signal.SIGSTOP, 1, 1, last_upload_number=1) as paused:
+        try:
+            paused.stdout.readline()
+            remove_copies(index_location, paths=["1.jsonl.zst"])
+            remove_copies(index_location, paths=["2.jsonl.zst"])
+        finally:
+            paused.send_signal(signal.SIGCONT)
+        paused.communicate()
     assert set(map(int, find_markers(index_location))) == set(range(ROW_COUNT // 3))
 
 
