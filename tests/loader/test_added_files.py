@@ -192,7 +192,6 @@ def test_added_source_resumes_after_a_build_without_its_files():
     assert sorted(keys + read_keys(sources)) == list(range(200))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only new sources are checked")
 def test_paused_added_source_shares_no_row_with_a_new_source():
     write_file("other", range(1000, 1100))
     build_index("data", "other-index", process_count=1, always_copy=True, detach=True)

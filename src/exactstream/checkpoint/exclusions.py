@@ -142,9 +142,17 @@ def extend_exclusions(
                 _check_edited_paths(corpora[name].list_edited_paths(source), exclusions.get(name))
         started_names = manifest.state.phase.settings_by_name if manifest else {}
         known_names = {*recorded, *started_names}
+        used_names = {s.name for s in manifest.settings.sources if s.is_used} if manifest else ()
+        starting = [
+            s
+            for s in sources
+            if not (s.added_after or s.allow_repeated_rows or s.name in used_names)
+        ]
         for source in sources:
-            if source.added_after and (name := source.name) in corpora.keys() - started_names:
-                corpora[name].check_added_rows(source, sources)
+            if source.added_after and (name := source.name) in corpora:
+                others = starting if name in started_names else sources
+                if name not in started_names or source.is_used:
+                    corpora[name].check_added_rows(source, others)
             if (name := source.name) in corpora and source.is_used:
                 accepted = recorded if name in known_names else {}
                 corpora[name].check_equal_files(source, exclusions, accepted)
