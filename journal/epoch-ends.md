@@ -31,10 +31,24 @@ requests. Of the rest, 3.6 s are in the launch's first three steps. A later run 
 | A repeating source of at most 1 MiB is read whole | 0.0 s | 8.1 s |
 | The lengths of tiny sources are evaluated before they are needed | | 4.7 s |
 
+## Real processes
+
+The hard cases `small-sources` and `small-sources-packed` have 12 workers and steps of 0.5 s. These are the step times of 08da1ea9 and 8eec743c, which also
+differ in other changes. Each is the median and range of three alternating runs on a separate machine, whose host was busy during the first pair.
+
+| Sources | Round trip | Before | After |
+|---|---|---|---|
+| Rows | 0 ms | 0.61 s (0.59 to 1.14) | 0.50 s (0.50 to 0.51) |
+| Rows | 50 ms | 1.23 s (1.19 to 1.48) | 0.78 s (0.77 to 0.85) |
+| Packed | 0 ms | 0.63 s (0.60 to 1.30) | 0.50 s (0.50 to 0.57) |
+| Packed | 50 ms | 1.36 s (1.35 to 1.71) | 0.87 s (0.87 to 1.04) |
+
+At 50 ms, the job still waits for 9 to 13 s of 30 s, although the simulation predicts almost no waits. We have not found the cause of that difference.
+
 ## What remains
 
 The last tail still evaluates its rows twice and scatters them over all splits: about 15,000 block reads and 8 s at 1,024 ranks. The queue now hides that time.
 We could not reproduce the 40 reads of each block in the original run.
 
-With tiny unpacked sources, the exchanges with the planner bound the step time. An elastic job also writes one object for each phase, which the
-simulation omits. Removing the exchanges needs a new order version.
+With tiny sources, the step time still depends on the round trip to the planner. An elastic job also writes one object for each phase, which none of these
+measurements include.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A job that saved a checkpoint at every step ran at 5.6 steps a second, whatever its step time. Commits were serial, and at most 16 checkpoints could be pending.
+A job that saved a checkpoint at every step ran at no more than 10 steps a second. Commits were serial, and at most 16 checkpoints could be pending.
 
 ## Decision
 
@@ -12,12 +12,13 @@ on pending checkpoints is 64. We did not drop superseded checkpoints, because th
 
 ## Measurements
 
-The case `checkpoint-every-step` of the hard cases, with real processes. Each number is one run on a machine with a load average of 60 to 95.
+The hard case `checkpoint-every-step`, with real processes, at 08da1ea9 and 8eec743c. Each number is the median and range of three alternating runs on a
+separate machine, whose host was busy during the first pair.
 
 | Trainer's step time | Before | After |
 |---|---|---|
-| 500 ms | 509 ms | 512 ms |
-| 50 ms | 179 ms | 64 ms |
-| 10 ms | 177 ms | 29 ms |
+| 500 ms | 503 ms (503 to 510) | 503 ms (503 to 506) |
+| 50 ms | 107 ms (103 to 166) | 54 ms (54 to 59) |
+| 10 ms | 107 ms (103 to 172) | 15 ms (15 to 24) |
 
-The median time to a commit fell from 3.5 s to 1.1 s. The target of 100 steps a second is not shown: this run reached 34.
+That is about 67 steps a second, and misses the target of 100.
