@@ -150,9 +150,9 @@ def extend_exclusions(
         ]
         for source in sources:
             if source.added_after and (name := source.name) in corpora:
-                others = starting if name in started_names else sources
+                compared = starting if name in started_names else sources
                 if name not in started_names or source.is_used:
-                    corpora[name].check_added_rows(source, others)
+                    corpora[name].check_added_rows(source, compared)
             if (name := source.name) in corpora and source.is_used:
                 accepted = recorded if name in known_names else {}
                 corpora[name].check_equal_files(source, exclusions, accepted)
