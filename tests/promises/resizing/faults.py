@@ -32,7 +32,7 @@ FAULT_NAMES = (
     *("pause_store", "kill_store", "fail_store_requests"),
 )
 NETWORK_FAULT_NAMES = ("lose_power", "cut_off_node", "isolate_node_from_peers")
-NODE_COUNT = 4
+MACHINE_COUNT = 4
 
 
 class Faults:
@@ -307,7 +307,7 @@ def create_nodes(store, environment):
         PeerProxy([], None).accept_connections, listener, ("127.0.0.1", store.proxy.bucket.port)
     )
     environment["AWS_ENDPOINT_URL"] = f"http://10.0.0.1:{listener.getsockname()[1]}"
-    return [Node(10 + index) for index in range(NODE_COUNT)]
+    return [Node(10 + index) for index in range(MACHINE_COUNT)]
 
 
 def record_reference(job_name, arguments, directory):
