@@ -60,6 +60,7 @@ def test_seed_replays_the_same_events_in_another_process(pytestconfig):
         pytest.param(152, id="commit_after_result_lost_with_a_link"),
         pytest.param(103_141, id="only_split_servers_have_working_pipelines"),
         pytest.param(108_020, id="launch_read_before_the_latest_checkpoint"),
+        pytest.param(116_290, id="standby_read_the_launch_during_retention"),
     ],
 )
 def test_schedule_that_found_a_bug(seed):

@@ -324,15 +324,16 @@ class Leadership:
         try:
             self._starter = starter = GroupStarter(group, self._group_log.job, point)
         except ConfigurationError as error:
-            if group.last_run_number:  # A rollback may be why the position is unknown.
-                check = partial(self._group_log.check_survivors, group.last_run_number)
-                self._submit_task(check, partial(_fail_joins, group, error))
-            elif self.production or group.has_reread_launch:
-                group.fail_joins(error)
-            else:  # Another launch may have committed since the point was read.
+            if not (self.production or group.has_reread_launch):
+                # A commit or retention may have changed the point during or after its read.
                 group.has_reread_launch = True
                 self._complete_groups.appendleft(group)
                 self._read_launch()
+            elif group.last_run_number:  # A rollback may be why the position is unknown.
+                check = partial(self._group_log.check_survivors, group.last_run_number)
+                self._submit_task(check, partial(_fail_joins, group, error))
+            else:
+                group.fail_joins(error)
             return
         replica.is_stale |= not self.production
         self._submit_task(partial(starter.append_record, self._group_log), starter.set_record)
