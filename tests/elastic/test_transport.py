@@ -264,10 +264,10 @@ def test_only_one_worker_of_a_machine_lists_the_store(create_worker, store):
         for worker in workers:
             worker.call(worker.network.set_search, "")
         wait_for(lambda: all(worker.found == [address] for worker in workers))
-    assert listers == {0}
-    workers[0].network.close()
-    workers[1].call(workers[1].network.set_search, "next")
-    wait_for(lambda: workers[1].found == [address, address])
+    assert len(listers) == 1
+    workers.pop(listers.pop()).network.close()
+    workers[0].call(workers[0].network.set_search, "next")
+    wait_for(lambda: workers[0].found == [address, address])
 
 
 def test_a_worker_on_a_copy_of_the_location_ignores_the_original(
