@@ -38,7 +38,7 @@ The last column has the campaign's violation names. The simulator checks each ro
 
 ## What they found
 
-All were fixed before the runs below, except where the text says otherwise.
+These are fixed. The open ones are in the README's known issues, with their seeds.
 
 | Found by | Bug |
 |---|---|
@@ -52,6 +52,11 @@ All were fixed before the runs below, except where the text says otherwise.
 | Both | A rewind below the retained log started, fenced the healthy group, and could never commit. A join at the only retained checkpoint could fail for good. |
 | Both | A group's start or first commit read a manifest that a live group had just expired. |
 | Simulator | A closing member could get a plan after a gap. After a rollback, a survivor could get `ConfigurationError`. |
+| Simulator | Members with failed pipelines counted as cut off, so the split servers got no splits and the job hung. |
+| Simulator | A `commit_after` result that was lost with a link blocked all later checkpoints. |
+| Campaign | Refusals by the fence counted as failed checkpoints, and the third ended a survivor. This fix has no deterministic test. |
+| Simulator | A coordinator kept an outdated launch point, or one that it had read during retention, and refused a valid group. |
+| Simulator | A false `TransformError`: the position moved back before a new ownership, or an owner in a later phase counted as ready. |
 | Static campaign | A static job raised an internal subclass instead of `CoordinationError`. |
 
 ## Whether the checks can fail
@@ -76,5 +81,6 @@ The results follow the last fixes.
 
 - The simulator has at most six members, no `Pipeline` thread, no exchange sockets and no static run beside an elastic one.
   It ends a schedule if groups had different items in a skipped step, and it gives each launch its own ID.
+- An item's checksum omits the tokens of whole rows inside it.
 - A takedown appears as a newer launch with more exclusions, and only in the simulator.
 - The campaign has no split servers, no skips with `ElasticBatchSize` and no rollback with retention. It measures no lost time.

@@ -61,8 +61,25 @@ def test_seed_replays_the_same_events_in_another_process(pytestconfig):
         pytest.param(103_141, id="only_split_servers_have_working_pipelines"),
         pytest.param(108_020, id="launch_read_before_the_latest_checkpoint"),
         pytest.param(116_290, id="standby_read_the_launch_during_retention"),
+        pytest.param(137_151, id="position_moves_back_before_a_new_ownership"),
+        pytest.param(133_489, id="owner_knows_a_later_phase_than_the_leader"),
     ],
 )
 def test_schedule_that_found_a_bug(seed):
     """Each fails without its fix only as long as no change of the protocol shifts its schedule."""
+    assert run_schedules([seed], ElasticSimulation).failures == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(116_647, id="skip_uses_the_batch_size_of_a_rival_group"),
+        pytest.param(128_465, id="rewind_to_a_position_of_the_previous_lineage"),
+        pytest.param(131_163, id="coordinator_has_not_read_beyond_a_rollback"),
+        pytest.param(129_684, id="checkpoint_report_lost_with_a_link"),
+    ],
+)
+def test_schedule_with_a_known_issue(seed):
+    """A change of the protocol can shift a schedule. Find another seed unless the bug is fixed."""
     assert run_schedules([seed], ElasticSimulation).failures == []

@@ -78,9 +78,8 @@ class Production:
         self, run_number: int, workers: list[Worker], position: Position, now: float
     ) -> None:
         self.dealer.start_group(workers, now)
-        if position.item_number < self._position.item_number:
-            self.table.unchecked_splits.update(range(self.log.split_count))
-        self._position, self._next_number = position, run_number << 32
+        self._set_position(position)
+        self._next_number = run_number << 32
         self.addresses = {
             w.worker_id: w.hello.exchange_address for w in (*workers, *self.dealer.servers)
         }
@@ -116,7 +115,7 @@ class Production:
 
     def set_window(self, window: Window, position: Position) -> None:
         """`position` is a step boundary in the log, before which no consumer needs an item."""
-        self._position = position
+        self._set_position(position)
         if window != self.window:
             if window.released_item > self.window.released_item:
                 self.table.release_items(window.released_item)
@@ -187,7 +186,9 @@ class Production:
         if deals := self.dealer.deal_gaps(self._position.item_number, now, is_awaited=is_awaited):
             self._grant_deals(deals)
         self.auditor.check_timers(now)
-        self._planner.advance()
+        # An owner in a later phase would count as ready for every round of the log's last one.
+        if self.log.last_phase_index >= self._known_phase_index:
+            self._planner.advance()
         progress, sent = self._planner.progress, self._sent_progress
         if (
             (progress.phase_index, progress.request) != (sent.phase_index, sent.request)
@@ -198,6 +199,11 @@ class Production:
             self._send_progress()
         if not self._replica.is_busy and self.auditor.are_samples_checked:
             self._extend_log(now)
+
+    def _set_position(self, position: Position) -> None:
+        if position.item_number < self._position.item_number:  # Earlier items may lack an owner.
+            self.table.unchecked_splits.update(range(self.log.split_count))
+        self._position = position
 
     def _send_progress(self) -> None:
         if self._planner.progress != self._sent_progress:
