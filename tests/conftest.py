@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+from exactstream import Loader
 from exactstream.coordination.step_log_writer import StepLogWriter
 from exactstream.runtime import launch
 from tests.support.fault_proxy import run_fault_proxy
@@ -58,10 +59,20 @@ def with_and_without_step_log(request):
     ],
     ids=["logged", "replayed"],
 )
-def fails_without_step_log(request):
+def fails_without_step_log(request, monkeypatch):
     """Run a test as usual, and as a known issue of histories without a step log."""
     if not request.param:
         request.getfixturevalue("without_step_log")
+        return
+
+    def take_logged_batch(loader):
+        """A run of a few milliseconds could otherwise close before its first segment."""
+        batch = take_batch(loader)
+        _ = batch.next_position
+        return batch
+
+    take_batch = Loader.__next__
+    monkeypatch.setattr(Loader, "__next__", take_logged_batch)
 
 
 @pytest.fixture(scope="session")
