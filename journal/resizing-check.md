@@ -38,7 +38,7 @@ The last column has the campaign's violation names. The simulator checks each ro
 
 ## What they found
 
-These are fixed. The open ones are in the README's known issues, with their seeds.
+These are fixed. The open ones are under [Runs](#runs).
 
 | Found by | Bug |
 |---|---|
@@ -75,7 +75,32 @@ The test also requires that each fault and some rare states occur. That showed t
 
 ## Runs
 
-The results follow the last fixes.
+| Check | Commit | Size | Result |
+|---|---|---|---|
+| Resizing campaign | a5492ec6 | 6 jobs, 163 faults, 277 groups, 26,352 batches, 1,592 checkpoints | No violation |
+| Static campaign, `--balanced` | a5492ec6 | 7 jobs, 120 faults, 88,245 batches, 2,687 checkpoints | No violation |
+| Simulator | ff49a8a7 | Seeds 200,000 to 261,999, at 0.24 CPU s each | **32 of 62,000 fail** |
+
+The target of 100,000 passing schedules is not met. The campaigns were not repeated after the coordinator fixes 8b65fdab and ff49a8a7.
+
+The 32 are grouped by symptom. Only the rows marked "README" have a line there and an `xfail` test, with an earlier seed. The others
+were found after the source was frozen.
+
+| Count | Seeds | Symptom |
+|---|---|---|
+| 1 | 217202 | **A skip withholds other rows.** With `ElasticBatchSize`, a rollback to a checkpoint that a rewind has abandoned uses that run's batch size, instead of requiring `--run-number`. The README has a related case, 116647. |
+| 5 | 200445, 221548, 240372 | If the last epoch has no item, the final checkpoint lies at its start. At 137154, it therefore omitted bad rows. |
+| 1 | 226380 | After a skip and a change of settings, a checkpoint omits one bad row. Not diagnosed; it may be the oracle. |
+| 11 | 219620, 221777, 225296 | `CheckpointError` for an expired segment, which ends a group or a split server. Not diagnosed. Most schedules have two groups or launches beside retention. |
+| 2 | 225801, 258132 | `TransformError` although no row differs. Not diagnosed. |
+| 5 | 208433, 212699 | README: `ConfigurationError` for a position of the previous lineage. |
+| 2 | 208047, 231336 | README: `RolledBackError` for a valid step. |
+| 2 | 244031, 256087 | README: after a reset, members wait for `checkpoint_seconds`. |
+| 2 | 214024, 216174 | A join times out, or is refused just after a rollback. Not diagnosed; it may be the oracle. |
+| 1 | 214300 | An error of the oracle: a rollback makes `Group.get_step` cache steps of the previous order before the group starts. It passes if `check_start` clears them. |
+
+Two earlier findings also have no test. An owner with another transform can cause a hang instead of an error, if it reports exhaustion before
+the leader has read the logged phase. Such an owner can also raise `IndexError` at a phase change (seed 100739 at 97b34f29).
 
 ## Not covered
 
