@@ -83,19 +83,19 @@ The test also requires that each fault and some rare states occur. That showed t
 
 The target of 100,000 passing schedules is not met. The campaigns were not repeated after the coordinator fixes 8b65fdab and ff49a8a7.
 
-The 32 are grouped by symptom. Only the rows marked "README" have a line there and an `xfail` test, with an earlier seed. The others
-were found after the source was frozen.
+The 32 are grouped by symptom. The README's known issues and the `xfail` tests have all but the two rows that may be the oracle, and its
+confirmed error.
 
 | Count | Seeds | Symptom |
 |---|---|---|
-| 1 | 217202 | **A skip withholds other rows.** With `ElasticBatchSize`, a rollback to a checkpoint that a rewind has abandoned uses that run's batch size, instead of requiring `--run-number`. The README has a related case, 116647. |
+| 1 | 217202 | **A skip withholds other rows.** With `ElasticBatchSize`, a rollback to a checkpoint that a rewind has abandoned uses that run's batch size, instead of requiring `--run-number`. |
 | 5 | 200445, 221548, 240372 | If the last epoch has no item, the final checkpoint lies at its start. At 137154, it therefore omitted bad rows. |
 | 1 | 226380 | After a skip and a change of settings, a checkpoint omits one bad row. Not diagnosed; it may be the oracle. |
 | 11 | 219620, 221777, 225296 | `CheckpointError` for an expired segment, which ends a group or a split server. Not diagnosed. Most schedules have two groups or launches beside retention. |
 | 2 | 225801, 258132 | `TransformError` although no row differs. Not diagnosed. |
-| 5 | 208433, 212699 | README: `ConfigurationError` for a position of the previous lineage. |
-| 2 | 208047, 231336 | README: `RolledBackError` for a valid step. |
-| 2 | 244031, 256087 | README: after a reset, members wait for `checkpoint_seconds`. |
+| 5 | 208433, 212699 | `ConfigurationError` for a position of the previous lineage. |
+| 2 | 208047, 231336 | `RolledBackError` for a valid step. |
+| 2 | 244031, 256087 | after a reset, members wait for `checkpoint_seconds`. |
 | 2 | 214024, 216174 | A join times out, or is refused just after a rollback. Not diagnosed; it may be the oracle. |
 | 1 | 214300 | An error of the oracle: a rollback makes `Group.get_step` cache steps of the previous order before the group starts. It passes if `check_start` clears them. |
 
