@@ -83,5 +83,5 @@ def test_torchft_campaign_with_an_elastic_batch_size(tmp_path):
 
     options = {"is_async": True, "has_elastic_batch_size": True, "replica_count": 3}
     result = run_campaign(Campaign(tmp_path, fault_count=3, row_count=6000, **options))
-    assert result["kill"] + result.get("pause", 0) >= 3
+    assert result.get("kill", 0) + result.get("pause", 0) >= 3
     assert (result["wrong_commits"], result["wrong_rows"]) == (0, 0)
