@@ -92,7 +92,7 @@ confirmed error.
 | 5 | 200445, 221548, 240372 | If the last epoch has no item, the final checkpoint lies at its start. At 137154, it therefore omitted bad rows. |
 | 1 | 226380 | After a skip and a change of settings, a checkpoint omits one bad row. Not diagnosed; it may be the oracle. |
 | 11 | 219620, 221777, 225296 | `CheckpointError` for an expired segment, which ends a group or a split server. Not diagnosed. Most schedules have two groups or launches beside retention. |
-| 2 | 225801, 258132 | `TransformError` although no row differs. Not diagnosed. |
+| 2 | 225801, 258132 | `TransformError` although no row differs. Fixed: after an owner's loss, the leader planned a step again that all members had consumed since, and whose items nobody had been dealt. It took their absence for a difference. The same error failed a test with real split servers. |
 | 5 | 208433, 212699 | `ConfigurationError` for a position of the previous lineage. |
 | 2 | 208047, 231336 | `RolledBackError` for a valid step. |
 | 2 | 244031, 256087 | after a reset, members wait for `checkpoint_seconds`. |

@@ -81,7 +81,6 @@ def test_schedule_that_found_a_bug(seed):
         pytest.param(217_202, id="skip_uses_the_batch_size_of_an_abandoned_checkpoint"),
         pytest.param(221_548, id="final_checkpoint_precedes_an_empty_epoch"),
         pytest.param(219_620, id="expired_segment_ends_a_valid_group"),
-        pytest.param(225_801, id="transform_error_without_a_changed_row"),
     ],
 )
 def test_schedule_with_a_known_issue(seed):

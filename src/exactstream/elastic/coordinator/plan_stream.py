@@ -48,6 +48,7 @@ class PlanStream:
         self._planned_count = 0
         self._requests: defaultdict[int, set[int]] = defaultdict(set)  # Members by step.
         self._repeating_members: set[int] = set()  # They get their plans only in `_requests`.
+        self._needed_step = 0  # The items of earlier steps may have no owner.
         self._has_sent_end = False
         self._is_window_due = True
 
@@ -131,6 +132,7 @@ class PlanStream:
         unsent_step = self._unsent[0].extent.step if self._unsent else self._stop_step
         needed = self._find_position(min(slowest_step - 1, unsent_step))
         released = self._find_position(min(slowest_step - _KEPT_STEP_COUNT, unsent_step))
+        self._needed_step = needed.step
         for step in [step for step in self._extents if step < released.step]:
             del self._extents[step]
             self._requests.pop(step, None)
@@ -162,6 +164,9 @@ class PlanStream:
         return self._delivered_position
 
     def _answer_requests(self, step: int) -> bool:
+        if step < self._needed_step:  # All members have consumed it since the request.
+            del self._requests[step]
+            return True
         if not (planned := self._planner.plan_step(self._extents[step][0])):
             self.is_blocked = True
             return False
