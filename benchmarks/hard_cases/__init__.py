@@ -1,0 +1,1 @@
+"""Jobs with uneven traffic, on real processes and MinIO."""
