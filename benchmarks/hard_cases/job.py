@@ -95,9 +95,10 @@ class Job:
         start_time, *self.step_times = self._run_workers(launch, path)
         logs = [_read_records(f"{path}-{rank}") for rank in range(launch.world_size)]
         for step, records in enumerate(zip(*logs, strict=True), self._saved_step):
-            numbers, counts, arrays, _ = zip(*records, strict=True)
+            numbers, counts, arrays, _, are_last = zip(*records, strict=True)
             check_answer(set(numbers) == {step}, f"step {step} on every rank, got {numbers}")
-            check_answer(sum(counts) == self.settings.batch_size, f"a full batch in step {step}")
+            is_full = sum(counts) == self.settings.batch_size or all(are_last)
+            check_answer(is_full, f"a full batch in step {step}")
             fragments = _sort_fragments(arrays)
             is_equal = np.array_equal(self._steps.setdefault(step, fragments), fragments)
             check_answer(is_equal, f"the same rows in each delivery of step {step}")

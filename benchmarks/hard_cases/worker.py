@@ -88,7 +88,8 @@ def run_worker(path: str, rank: int) -> None:
         for count, batch in enumerate(islice(loader, launch.step_count), 1):
             batch_time, fragments = time.time(), _describe_batch(batch, job.is_packed)
             times = (join_time, batch_time, batch_time - wait_start_time)
-            log.write(pickle.dumps((batch.step, len(batch.rows), fragments, times)))
+            record = (batch.step, len(batch.rows), fragments, times, batch.is_last_in_epoch)
+            log.write(pickle.dumps(record))
             time.sleep(max(0, batch_time + launch.step_seconds - time.time()))
             if launch.checkpoint_interval and count % launch.checkpoint_interval == 0:
                 futures.append(loader.save_checkpoint(after_batch=batch))
