@@ -61,9 +61,9 @@ class LoggedCoordinator:
             for segment in segments:
                 self.log.add_segment(segment)
 
-    def start_group(self, step, last_run_number=0, world_size=2, item_number=None):
+    def start_group(self, step, last_run_number=0, world_size=2, item_number=None, position=None):
         self.record = self.group_log.start_group(
-            world_size, step, last_run_number > 0, last_run_number, item_number
+            world_size, step, last_run_number > 0, last_run_number, item_number, position=position
         )
         self.world_size, self._keys = world_size, []
         if not hasattr(self, "log"):

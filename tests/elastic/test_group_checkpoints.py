@@ -19,6 +19,7 @@ from exactstream.order.batch_sizes import apply_world_size
 from exactstream.order.events import ListedErrorType, ProbeReport, TransformNotice
 from exactstream.order.state import RowOutcome
 from exactstream.step_log import log as log_module
+from exactstream.step_log.positions import ModelPosition
 from exactstream.storage import open_store
 from tests.elastic.logged_launch import ELASTIC_JOB, JOB, LoggedCoordinator, create_static_log
 
@@ -192,3 +193,43 @@ def test_rewind_needs_the_step_log_only_from_its_own_position(store, job, saved_
     leader.group_log.check_fence()
     leader.start_group(97, run_number, item_number=8 * 97 if job.is_elastic else None)
     check_latest(store, leader.log, leader.save_checkpoint(saved_step).entry, job, [8] * saved_step)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_groups_that_continue_any_earlier_model_record_its_batch_sizes(store, seed):
+    generator, run_number, models = random.Random(seed), 0, [([], 0)]  # Sizes and a run number.
+    coordinators = [LoggedCoordinator(store, job=ELASTIC_JOB) for _ in range(2)]
+    for _ in range(25):
+        leader, world_size = generator.choice(coordinators), generator.choice([1, 3, 5, 7])
+        sizes, model_run_number = generator.choice(models[-8:])
+        position = ModelPosition(
+            leader.lineage.lineage_id, len(sizes), sum(sizes), model_run_number
+        )
+        run_number = leader.start_group(len(sizes), run_number, world_size, sum(sizes), position)
+        for _ in range(generator.randrange(3)):
+            sizes = [*sizes, apply_world_size(ELASTIC_JOB, world_size).global_batch_size]
+            models.append((sizes, run_number))
+            if generator.random() < 0.4:
+                entry = leader.save_checkpoint(len(sizes), sum(sizes)).entry
+                check_latest(store, leader.log, entry, ELASTIC_JOB, sizes)
+
+
+def test_return_to_an_abandoned_model_needs_no_expired_segment(store):
+    leader = LoggedCoordinator(store, job=ELASTIC_JOB, retained_count=1)
+    first_number = leader.start_group(0)
+    run_number = leader.start_group(0, first_number, item_number=0)
+    for step in (2, 50, 100):
+        leader.save_checkpoint(step)
+    position = ModelPosition(leader.lineage.lineage_id, 101, 808, first_number)
+    leader.start_group(101, run_number, item_number=808, position=position)
+    check_latest(store, leader.log, leader.save_checkpoint(102).entry, ELASTIC_JOB, [8] * 102)
+
+
+def test_coordinator_cannot_start_an_expired_step_log_again(store):
+    (leader := LoggedCoordinator(store, retained_count=1)).start_group(0)
+    first_segment = leader.lineage.read_segments(0)[0]
+    for step in (2, 100):
+        leader.save_checkpoint(step)
+    with pytest.raises(CheckpointError, match="has expired"):
+        leader.lineage.append_segment(first_segment)
+    assert leader.lineage.read_segments(0) == []

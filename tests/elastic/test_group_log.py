@@ -305,3 +305,12 @@ def test_latest_checkpoint_that_another_group_has_expired_is_no_damage(store):
     leader.start_group(6, run_number, item_number=48)
     leader.save_checkpoint(8)
     assert "newer group" in standby.save_checkpoint(5).error.message
+
+
+def test_join_is_not_refused_for_a_rollback_that_a_later_group_has_followed(store):
+    leader, _, _ = start_launch(store)
+    roll_back_to_checkpoint(store.location, leader.save_checkpoint(5).entry.checkpoint_id)
+    first, second = LoggedCoordinator(store, "b"), LoggedCoordinator(store, "b")
+    first.start_group(5)
+    first.save_checkpoint(8)
+    assert second.start_group(8)

@@ -2,6 +2,7 @@
 
 import json
 from concurrent.futures import Future
+from itertools import islice
 
 import pytest
 
@@ -290,6 +291,72 @@ def test_skipped_steps_are_not_delivered(create_job):
     job.join_group(workers[::-1])
     job.step = 12
     job.train()
+
+
+def take_row_ids(job, step_count=None):
+    steps = islice(iter(job.take_step, None), step_count)
+    return [{row_id for batch in batches for row_id in batch["row_ids"]} for batches in steps]
+
+
+def resume_with_skip(job, checkpoint, step, **keywords):
+    """Return the row IDs after `checkpoint`, without those of `step`."""
+    job.close()
+    location, steps = job.arguments["checkpoint_location"], range(step, step + 1)
+    roll_back_to_checkpoint(location, checkpoint.checkpoint_id, skip_steps=steps, **keywords)
+    job.join_group(job.start_workers(1), checkpoint.step, position=None)
+    return set().union(*take_row_ids(job))
+
+
+@pytest.mark.parametrize("saves_other_model", [False, True])
+def test_skip_withholds_the_rows_of_the_model_that_training_continued(
+    create_job, saves_other_model
+):
+    job = create_job(global_batch_size=ElasticBatchSize(16))
+    job.join_group((workers := job.start_workers(3))[:1])
+    take_row_ids(job, 2)
+    (checkpoint,) = job.call_members("save")
+    kept_steps, position = take_row_ids(job, 3), job.position
+    job.join_group(workers, 2)  # Its steps have 15 rows.
+    take_row_ids(job, 2)
+    if saves_other_model:
+        job.call_members("save")
+    job.join_group(workers[:2], 5, position=position)
+    expected_ids = set().union(kept_steps[0], kept_steps[2], *take_row_ids(job))
+    assert resume_with_skip(job, checkpoint, 3) == expected_ids
+
+
+def test_skip_after_an_abandoned_checkpoint_needs_a_run_number(create_job):
+    job = create_job(global_batch_size=ElasticBatchSize(16))
+    job.join_group((workers := job.start_workers(3))[:1])
+    take_row_ids(job, 2)
+    (checkpoint,) = job.call_members("save")
+    steps = take_row_ids(job)
+    job.join_group(workers, 0)
+    take_row_ids(job, 5)
+    with pytest.raises(ConfigurationError, match=r"does not continue checkpoint .* --run-number"):
+        resume_with_skip(job, checkpoint, 3)
+    row_ids = resume_with_skip(job, checkpoint, 3, run_number=checkpoint.run_number)
+    assert row_ids == set().union(steps[0], *steps[2:])
+
+
+def test_new_coordinator_accepts_the_position_from_before_a_change_of_settings(create_job):
+    job = create_job(global_batch_size=ElasticBatchSize(16))
+    job.join_group(job.start_workers(1))
+    take_row_ids(job, 2)
+    job.call_members("save")
+    job.close()
+    job.arguments["global_batch_size"] = ElasticBatchSize(20)
+    other_position = job.position | {"item_number": 30}
+    workers = job.start_workers(1)
+    assert get_errors(job.start_joins(workers, position=other_position)) == [ConfigurationError]
+    job.join_group(workers)
+    steps = take_row_ids(job, 2)
+    job.call_members("save")
+    job.join_group(survivors := job.start_workers(1) + workers)
+    workers[0].loader.close()
+    assert get_errors(job.start_joins(survivors[:1], 1)) == [CheckpointError]
+    job.join_group(survivors[:1], 2)
+    assert take_row_ids(job, 2) == steps
 
 
 def test_position_after_skipped_steps_that_end_an_epoch_is_accepted(create_job):

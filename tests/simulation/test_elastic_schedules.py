@@ -74,13 +74,7 @@ def test_schedule_that_found_a_bug(seed):
 @pytest.mark.parametrize(
     "seed",
     [
-        pytest.param(116_647, id="skip_uses_the_batch_size_of_a_rival_group"),
-        pytest.param(128_465, id="rewind_to_a_position_of_the_previous_lineage"),
-        pytest.param(131_163, id="coordinator_has_not_read_beyond_a_rollback"),
-        pytest.param(129_684, id="checkpoint_report_lost_with_a_link"),
-        pytest.param(217_202, id="skip_uses_the_batch_size_of_an_abandoned_checkpoint"),
         pytest.param(221_548, id="final_checkpoint_precedes_an_empty_epoch"),
-        pytest.param(219_620, id="expired_segment_ends_a_valid_group"),
     ],
 )
 def test_schedule_with_a_known_issue(seed):

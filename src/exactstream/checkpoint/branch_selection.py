@@ -11,6 +11,7 @@ from exactstream.checkpoint.manifest import Manifest
 from exactstream.checkpoint.past_runs import (
     PastRun,
     find_delivered_step,
+    find_diverged_group,
     find_lineage_id,
     find_unskipped_step,
     list_past_runs,
@@ -40,6 +41,7 @@ class BranchSelector:
         loader_settings: JobSettings | None = None,
     ) -> None:
         self._skip_store, self._entry, self._manifest = skip_store, entry, manifest
+        self._last: LogRecord | None = last
         self._past_runs = list_past_runs(skip_store.store, last, entry)
         self._runs = list_recent_runs(self._past_runs, entry.step)
         self._orders = RunOrderReader(skip_store, last, self._runs, manifest, loader_settings)
@@ -50,6 +52,7 @@ class BranchSelector:
         first, *later = self._past_runs
         upgraded = (r.record.number for r in later if getattr(r.record, "settings", None))
         stop_number = next(upgraded, sys.maxsize)
+        self._last = None
         self._past_runs = [first, *(run for run in later if run.record.number < stop_number)]
         self._runs = list_recent_runs(self._past_runs, self._entry.step)
 
@@ -66,14 +69,26 @@ class BranchSelector:
         # The replay needs the selected run's arguments, so prefer the newest that have worked.
         trained = (run for run in runs if self._read_progress(run).consumed_step > run.resumed.step)
         branch = branches.pop(next(trained, runs[-1]))
-        if all(branch.has_same_order(other, steps.stop) for other in branches.values()):
+        store, checkpoint_id = self._skip_store.store, self._entry.checkpoint_id
+        last_number = runs[0].record.number
+        if not all(branch.has_same_order(other, steps.stop) for other in branches.values()):
+            cause = (
+                "runs with different settings may each have been the last to deliver one of those "
+                "steps"
+            )
+        elif group := find_diverged_group(store, self._last, self._past_runs, last_number):
+            cause = (
+                f"with ElasticBatchSize, run {group.number} may have had other rows in those "
+                f"steps, and it does not continue checkpoint {checkpoint_id}. To skip its rows, "
+                "roll back to a checkpoint that it continues. Other runs do continue this one"
+            )
+        else:
             return branch
+        bounds = f"{steps.start}:{steps.stop}"
         raise ConfigurationError(
-            f"skip_steps {steps.start}:{steps.stop} is ambiguous: runs with different settings may "
-            f"each have been the last to deliver one of those steps ({self._describe_runs(runs)}). "
-            f"Select the run whose rows to skip: `exactstream rollback "
-            f"{self._skip_store.store.location} {self._entry.checkpoint_id} --skip-steps "
-            f"{steps.start}:{steps.stop} --run-number NUMBER`. Rank 0 logs its run's number"
+            f"skip_steps {bounds} is ambiguous: {cause} ({self._describe_runs(runs)}). Select the "
+            f"run whose rows to skip: `exactstream rollback {store.location} {checkpoint_id} "
+            f"--skip-steps {bounds} --run-number NUMBER`. Rank 0 logs its run's number"
         )
 
     def list_candidates(self, steps: range) -> list[PastRun]:

@@ -83,8 +83,9 @@ def read_parent(store: Store, last: LogRecord, entry: CheckpointEntry) -> Checkp
     """Return the parent of `entry`, even if it has expired."""
     if entry.parent_id is None:
         return None
-    if number := _find_commit_number(store, last, entry.parent_id):
-        return read_record(store, number).find_entry(entry.parent_id)
+    number = (parse_record_number(entry.parent_id) or 0) + 1
+    if number <= last.number and (parent := read_record(store, number).find_entry(entry.parent_id)):
+        return parent
     return CheckpointHistory(read_records(store)).entries[entry.parent_id]
 
 

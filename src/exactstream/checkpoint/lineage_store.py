@@ -118,7 +118,8 @@ class LineageStore:
         store, number = self.store, segment.number
         name, data = get_segment_name(self.lineage_id, number), encode_object(segment)
         check = partial(self._check_predecessor, number)
-        if not run_requests(store, check, partial(store.create_object, name, data))[1]:
+        is_taken = not number and read_snapshot_entries(store, self.lineage_id)  # Or has expired.
+        if is_taken or not run_requests(store, check, partial(store.create_object, name, data))[1]:
             if (stored := find_segment(store, self.lineage_id, number)) is None:
                 raise self._create_missing_error(number)
             segment = stored

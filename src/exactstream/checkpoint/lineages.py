@@ -95,9 +95,10 @@ class LogRetention:
                 has_origin = lineage_ids.get(entry.parent_id or "", key) != key
                 first_items[key] = min(first_items.get(key, entry.item_number), entry.item_number)
                 first_items[key] *= not has_origin
-        # One further interval remains for a group that rewinds to just before a checkpoint.
+        # A coordinator's log can end with the segment that has the item before a checkpoint. One
+        # further interval remains for a group that rewinds to just before it.
         numbers = {
-            key: find_snapshot_number(self._store, key, item) - SNAPSHOT_INTERVAL
+            key: find_snapshot_number(self._store, key, max(0, item - 1)) - SNAPSHOT_INTERVAL
             for key, item in first_items.items()
         }
         if numbers != self._first_numbers:

@@ -20,7 +20,7 @@ class RequestedStep(Struct, frozen=True, forbid_unknown_fields=True):
     step: int
     lineage_id: str | None = None
     item_number: int | None = None
-    run_number: int = 0  # The run that delivered the batch, unless that was a group.
+    run_number: int = 0  # The run that delivered the batch.
 
 
 def advance_point(

@@ -64,6 +64,19 @@ def list_past_runs(store: Store, last: LogRecord, entry: CheckpointEntry) -> lis
     return runs
 
 
+def find_diverged_group(
+    store: Store, last: LogRecord | None, past_runs: Iterable[PastRun], run_number: int
+) -> StartRecord | None:
+    """Return a group after `run_number` that has elastic batch sizes and is not in `past_runs`."""
+    numbers = {run.record.number for run in past_runs}
+    for record in iterate_takeovers(store, last, run_number):
+        if not isinstance(record, StartRecord) or record.number in numbers:
+            continue
+        if record.group and record.settings and record.settings.is_elastic:
+            return record
+    return None
+
+
 def _get_group(record: LogRecord) -> GroupOrigin | None:
     return record.group if isinstance(record, StartRecord) else None
 

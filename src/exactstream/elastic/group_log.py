@@ -43,7 +43,10 @@ from exactstream.errors import (
 )
 from exactstream.order.batch_sizes import apply_targets, apply_world_size, splice_batch_sizes
 from exactstream.order.state import BadRow, JobSettings, JobState
+from exactstream.step_log.positions import ModelPosition
 from exactstream.storage import Store
+
+_CACHED_START_COUNT = 16
 
 
 class GroupRecord(NamedTuple):
@@ -53,6 +56,17 @@ class GroupRecord(NamedTuple):
 
 def _find_first_step(entry: CheckpointEntry | None) -> int:
     return find_unskipped_step(entry.skipped_steps, entry.step) if entry else 0
+
+
+def _get_step(entry: CheckpointEntry | None) -> int:
+    return entry.step if entry else 0
+
+
+def create_position_error(step: int, first_step: int) -> ConfigurationError:
+    return ConfigurationError(
+        f"the position of step {step} is from another job, or from a run with other settings or "
+        f"batch sizes than the checkpoint at step {first_step}, which this launch continues"
+    )
 
 
 class GroupLog(LogUser):
@@ -83,6 +97,7 @@ class GroupLog(LogUser):
         self._writer: CheckpointWriter | None = None  # Until that group is known to be superseded.
         self._is_summary_current = True  # No other coordinator has committed since it was read.
         self._listed_error_types: set[str] = set()
+        self._starts: dict[int, StartRecord] = {}  # The launch's newest, by run number.
 
     def read_launch(self) -> ResumePoint:
         """Return the point of the checkpoint to resume, in the lineage of the launch's groups."""
@@ -123,10 +138,12 @@ class GroupLog(LogUser):
         last_run_number: int,
         item_number: int | None = None,
         is_abandoned: Callable[[], bool] = lambda: False,
+        position: ModelPosition | None = None,
     ) -> GroupRecord:
         """Append a start record, which fences all earlier groups and runs.
 
-        `last_run_number` is the highest of the members. `item_number` is their position, if known.
+        `last_run_number` is the highest of the members. `item_number` is their position in this
+        lineage, if known, and `position` is the one that they have passed.
         A group that `is_abandoned` by a member does not fence one that has started meanwhile.
 
         Raises:
@@ -143,11 +160,12 @@ class GroupLog(LogUser):
         while True:
             self._check_request(step, has_survivor)
             self._refresh_point()
-            self._check_join(step, has_survivor, last_run_number)
             try:
-                self._check_rewind(step, item_number)
-                record = self._create_group_record(world_size, step, item_number)
-            except DamagedCheckpointError:  # A live group may have expired the latest checkpoint.
+                self._check_join(step, has_survivor, last_run_number)
+                self._check_position(step, item_number, position)
+                record = self._create_group_record(world_size, step, item_number, position)
+            except (CheckpointError, ConfigurationError, RolledBackError):
+                # A later record can have replaced or expired the latest checkpoint.
                 known = self._last
                 self._find_log_end()
                 if self._last is known:
@@ -189,8 +207,8 @@ class GroupLog(LogUser):
                 parent = self._prepare_first_commit(writer)
             start_item, completed = self._get_item(parent), list[CheckpointRequest]()
             for request in requests:
-                child = None if completed else self._find_child(last, parent)
-                rows = self._read_bad_rows(start_item, request.chunk_start_item, child)
+                abandoned = [] if completed else self._list_abandoned(last, parent)
+                rows = self._read_bad_rows(start_item, request.chunk_start_item, abandoned)
                 self._listed_error_types.update(request.state.listed_error_types or ())
                 error_types = tuple(sorted(self._listed_error_types))
                 state = replace(request.state, listed_error_types=error_types)
@@ -254,6 +272,10 @@ class GroupLog(LogUser):
     def _advance_to_record(self, record: LogRecord, *, is_starting: bool = True) -> None:
         self._fence.check_records(record)
         start = self._fence.start
+        if start:
+            self._starts[start.number] = start
+            if len(self._starts) > _CACHED_START_COUNT:
+                del self._starts[min(self._starts)]
         if start and start.group and self._launch_run_number:
             if start.group.launch_run_number != self._launch_run_number:
                 raise self._fence.create_error(start)
@@ -289,22 +311,35 @@ class GroupLog(LogUser):
                 f"model checkpoint that was saved at loader step {latest.step}"
             )
 
-    def _check_rewind(self, step: int, item_number: int | None) -> None:
-        """A group whose position has expired must not fence a healthy one."""
-        if self._find_ancestor(latest := self._get_latest(), step, item_number) != latest:
+    def _check_position(
+        self, step: int, item_number: int | None, position: ModelPosition | None
+    ) -> None:
+        """A group whose position has expired or is unknown must not fence a healthy one."""
+        latest = self._get_latest()
+        if latest and self._is_after(latest, step, item_number):
             if item_number is None:
                 self._lineage.read_log(step=step)
             else:
                 self._lineage.check_item(item_number)
+        if position and item_number is not None and position.lineage_id != self._lineage_id:
+            entry = self._find_ancestor(latest, step, item_number)
+            is_comparable = entry and entry.lineage_id == position.lineage_id
+            has_other_item = entry and is_comparable and entry.item_number != position.item_number
+            if step != _get_step(entry) or has_other_item:
+                raise create_position_error(step, _get_step(entry))
 
     def _create_group_record(
-        self, world_size: int, step: int, item_number: int | None
+        self, world_size: int, step: int, item_number: int | None, position: ModelPosition | None
     ) -> StartRecord:
         self._attempt_count += 1
         latest = self._get_latest()
         resumed, settings = latest, apply_world_size(self.job, world_size)
         if self.job.is_elastic:
-            resumed, settings = self._continue_batch_sizes(latest, settings, step, item_number)
+            model_run = self._find_model_run(position)
+            resumed = self._find_model_checkpoint(model_run, step, item_number)
+            settings = self._splice_model_sizes(
+                settings, model_run, range(_get_step(resumed), step)
+            )
         is_rewound = resumed != latest
         group = GroupOrigin(
             self._fence.launch_time,
@@ -321,32 +356,52 @@ class GroupLog(LogUser):
             record, writer_id=writer_id, time=time.time(), settings=settings, group=group
         )
 
-    def _continue_batch_sizes(
-        self,
-        latest: CheckpointEntry | None,
-        settings: JobSettings,
-        step: int,
-        item_number: int | None,
-    ) -> tuple[CheckpointEntry | None, JobSettings]:
-        """Return the checkpoint that a group continues, and `settings` with the later sizes."""
-        previous, head, earlier = self._fence.start, latest, None
-        if previous and self._launch_run_number:
-            head = previous.resumed if previous.latest == latest else latest
-            earlier = previous.settings
-        resumed = self._find_ancestor(head, step, item_number)
-        steps = range(resumed.step if resumed else 0, step)
-        if steps and latest and resumed != head:
-            changes = read_changes_until(self.store, read_manifest(self.store, latest), steps.start)
-            earlier = changes[-1].settings
-        elif steps and not earlier:
-            earlier = self._read_previous_settings()
-        return resumed, splice_batch_sizes(earlier or settings, settings, steps)
-
-    def _read_previous_settings(self) -> JobSettings | None:
-        """Return those of the run that has logged the steps after the launch's checkpoint."""
+    def _find_model_run(self, position: ModelPosition | None) -> StartRecord | None:
+        """Return the run that delivered the model's last step. By default it is the last run."""
+        is_own = position and position.lineage_id == self._lineage_id
+        if position and is_own and (start := self._find_start(position.run_number)):
+            return start
+        if self._fence.start and self._launch_run_number:
+            return self._fence.start
         records = iterate_takeovers(self.store, self._last, 0)
-        start = next((record for record in records if isinstance(record, StartRecord)), None)
-        return start.settings if start else None
+        return next((record for record in records if isinstance(record, StartRecord)), None)
+
+    def _find_start(self, run_number: int) -> StartRecord | None:
+        if not 0 < run_number < self._next_number:
+            return None
+        record = self._starts.get(run_number) or read_record(self.store, run_number)
+        return record if isinstance(record, StartRecord) else None
+
+    def _find_model_checkpoint(
+        self, model_run: StartRecord | None, step: int, item_number: int | None
+    ) -> CheckpointEntry | None:
+        """Return the newest of the latest checkpoint and its ancestors that the model continues.
+
+        A run after `model_run` may have cut other steps, and so may one that it has abandoned.
+        """
+        head = self._get_latest()
+        if model_run and self._launch_run_number and model_run.latest == head:
+            head = model_run.resumed
+        entry = self._find_ancestor(head, step, item_number)
+        if not model_run or (_get_step(entry), self._get_item(entry)) == (step, item_number):
+            return entry
+        while entry and entry.run_number > model_run.number and self._get_item(entry):
+            entry = self._read_parent(entry)
+        if entry and entry.run_number < model_run.number and self._get_item(entry):
+            resumed = model_run.resumed
+            return self._find_ancestor(entry, _get_step(resumed), self._get_item(resumed))
+        return entry
+
+    def _splice_model_sizes(
+        self, settings: JobSettings, run: StartRecord | None, steps: range
+    ) -> JobSettings:
+        """Return `settings` with the batch sizes that the model of `run` has had in `steps`."""
+        while steps and run and run.settings:
+            first_step = min(max(steps.start, _get_step(run.resumed)), steps.stop)
+            settings = splice_batch_sizes(run.settings, settings, range(first_step, steps.stop))
+            if (steps := range(steps.start, first_step)) and run.resumed:
+                run = self._find_start(run.resumed.run_number)
+        return settings
 
     def _append_group_record(self, record: StartRecord) -> bool:
         if not (self._launch_run_number and self._last):
@@ -382,18 +437,26 @@ class GroupLog(LogUser):
         self, entry: CheckpointEntry | None, step: int, item_number: int | None = None
     ) -> CheckpointEntry | None:
         """Return the newest of `entry` and its ancestors that does not lie after the position."""
-        while entry and (
-            entry.step > step or (item_number is not None and self._get_item(entry) > item_number)
-        ):
+        while entry and self._is_after(entry, step, item_number):
             is_forked = not (entry.parent_id or entry.root_run_number)
             if is_forked or entry.lineage_id != self._lineage_id:
                 raise CheckpointError(
                     f"step={step} precedes checkpoint {entry.checkpoint_id}, at which the job was "
                     "forked or has changed its settings"
                 )
-            assert self._last
-            entry = read_parent(self.store, self._last, entry)
+            entry = self._read_parent(entry)
         return entry
+
+    def _is_after(self, entry: CheckpointEntry, step: int, item_number: int | None) -> bool:
+        return entry.step > step or (
+            item_number is not None and self._get_item(entry) > item_number
+        )
+
+    def _read_parent(self, entry: CheckpointEntry) -> CheckpointEntry | None:
+        assert self._last
+        return read_parent(
+            self.store, self._writer.records.last if self._writer else self._last, entry
+        )
 
     def _get_item(self, entry: CheckpointEntry | None) -> int:
         """A checkpoint of another lineage is the origin of this one."""
@@ -418,24 +481,26 @@ class GroupLog(LogUser):
         writer.changes = changes
         return parent
 
-    def _find_child(
+    def _list_abandoned(
         self, last: LogRecord, parent: CheckpointEntry | None
-    ) -> CheckpointEntry | None:
-        """Return the checkpoint after `parent` that a rewind has abandoned."""
-        child, entry = None, last.latest
+    ) -> list[CheckpointEntry]:
+        """Return the checkpoints after `parent` that a rewind has abandoned, oldest first."""
+        entries, entry = [], last.latest
         while entry and entry.checkpoint_id != (parent and parent.checkpoint_id):
-            child, entry = entry, read_parent(self.store, last, entry)
-        return child
+            entries.append(entry)
+            entry = self._read_parent(entry)
+        return entries[::-1]
 
     def _read_bad_rows(
-        self, start_item: int, stop_item: int, child: CheckpointEntry | None
+        self, start_item: int, stop_item: int, abandoned: list[CheckpointEntry]
     ) -> list[BadRow]:
-        """`child` lists those from `start_item` on, which the step log may no longer have."""
+        """`abandoned` lists those from `start_item` on, which the step log may no longer have."""
         if start_item == stop_item:
             return []
-        if child is None:
+        if not abandoned:
             return self._lineage.read_bad_rows(start_item, stop_item)
-        rows = list(iterate_segments(self.store, [child]))
+        entries = abandoned[: 1 + sum(entry.item_number < stop_item for entry in abandoned)]
+        rows, child = list(iterate_segments(self.store, entries)), entries[-1]
         other_rows = self._lineage.read_bad_rows(*sorted((child.item_number, stop_item)))
         if stop_item >= child.item_number:
             return rows + other_rows

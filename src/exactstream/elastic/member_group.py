@@ -23,6 +23,7 @@ from exactstream.elastic.messages import (
     GroupRequest,
     GroupStart,
     MemberPlans,
+    ModelPosition,
     Position,
     ReceiptRequest,
 )
@@ -38,7 +39,7 @@ class JoinRequest(NamedTuple):
     world_size: int
     replica_index: int
     step: int
-    position: Position | None
+    position: ModelPosition | None
     timeout_seconds: float
 
 

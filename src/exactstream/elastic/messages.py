@@ -30,6 +30,7 @@ from exactstream.order.events import (
 )
 from exactstream.order.state import BadRow, BlockRecords, JobState
 from exactstream.order.steps import StepSummary
+from exactstream.step_log.positions import ModelPosition as ModelPosition
 from exactstream.step_log.positions import Position as Position
 from exactstream.step_log.reports import SlotReport
 
@@ -87,7 +88,7 @@ class GroupJoin(Message, frozen=True):
     world_size: int
     replica_index: int
     step: int
-    position: Position | None
+    position: ModelPosition | None
     timeout_seconds: float
     last_run_number: int  # Of its last group. Above 0, it is a survivor.
     holdings: list[Holding]

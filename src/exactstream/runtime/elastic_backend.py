@@ -16,7 +16,7 @@ from exactstream.checkpoint.past_runs import find_unskipped_step
 from exactstream.checkpoint.records import Checkpoint, encode_metadata
 from exactstream.checkpoint.run_log import NO_CHECKPOINT
 from exactstream.elastic.member_group import JoinRequest
-from exactstream.elastic.messages import GroupStart, Position
+from exactstream.elastic.messages import GroupStart, ModelPosition
 from exactstream.errors import CheckpointError, ConfigurationError, GroupError
 from exactstream.metrics import LoaderMetrics
 from exactstream.runtime import configuration, misuse
@@ -46,15 +46,16 @@ def _convert_group_id(group_id: object) -> str:
     )
 
 
-def _convert_position(position: object) -> Position | None:
+def _convert_position(position: object) -> ModelPosition | None:
     try:
-        result: Position | None = msgspec.convert(position, Position | None)
+        result: ModelPosition | None = msgspec.convert(position, ModelPosition | None)
     except msgspec.ValidationError as error:
         raise ConfigurationError(
             f"position must be a value of Batch.next_position, got {position!r:.200}"
         ) from error
     if result:
         check_integer("the item_number of position", result.item_number, 0, _MAX_STEP)
+        check_integer("the run_number of position", result.run_number, 0, _MAX_STEP)
     return result
 
 
@@ -171,10 +172,11 @@ class ElasticBackend(LoaderBackend):
             self.is_exhausted = True
             raise StopIteration
         step, boundary = entry.step, entry.step.boundary
-        position = Position(start.position.lineage_id, boundary.step, boundary.slot)
+        lineage_id = start.position.lineage_id
+        position = ModelPosition(lineage_id, boundary.step, boundary.slot, start.run_number)
         arguments = (self.resources.batch_format, self.batch_owner, start)
         batch = Batch(step, entry.collated, *arguments, lambda _: msgspec.structs.asdict(position))
-        group.report_consumption(position)
+        group.report_consumption(position.to_position())
         counters.count_consumed_step(step)
         self._filtered_row_count += entry.filtered_row_count
         if entry.token_counts:  # Other threads may be reading the previous object.

@@ -10,11 +10,21 @@ from exactstream.step_log.log import StepLog
 
 
 class Position(Struct, frozen=True):
-    """`Batch.next_position`."""
+    lineage_id: str
+    step: int
+    item_number: int
+
+
+class ModelPosition(Struct, frozen=True):
+    """`Batch.next_position`. The run that delivered the batch has recorded its model's steps."""
 
     lineage_id: str
     step: int
     item_number: int
+    run_number: int = 0  # 0 if it is unknown.
+
+    def to_position(self) -> Position:
+        return Position(self.lineage_id, self.step, self.item_number)
 
 
 class StepExtent(NamedTuple):

@@ -17,6 +17,7 @@ class Model(NamedTuple):
     item_count: int
     position: object = None  # The loader's `next_position`, which the oracle does not interpret.
     parent: "Model | None" = None
+    batch_size: int = 0  # Of the step after `parent`.
 
 
 class ExpectedOrder:
@@ -45,7 +46,7 @@ class ExpectedOrder:
             if later_step.is_last_in_epoch:  # The last delivered step ends the epoch instead.
                 step = step._replace(is_last_in_epoch=True, dropped_items=later_step.dropped_items)
                 following = later
-        return step, following._replace(parent=model)
+        return step, following._replace(parent=model, batch_size=len(step.items) if step else 0)
 
     def find_model(self, step):
         """Return the model before `step`, or the final one, in a job with fixed batch sizes."""

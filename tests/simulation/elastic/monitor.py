@@ -149,7 +149,10 @@ class Monitor:
             check_condition(model.step >= launch.order.first_step, "a start before the lineage")
             is_first = model.step == launch.order.first_step
             check_condition(is_first or not launch.order.job.is_elastic, "an unknown position")
-            group.models[0] = launch.order.find_model(model.step)._replace(position=model.position)
+            group.models[:] = [
+                launch.order.find_model(model.step)._replace(position=model.position)
+            ]
+            group.steps.clear()  # A rollback may have cut them from the previous order.
 
     def check_step(self, member, index, plan, received, source_names):
         """Check a member's step `index`, counted from its group's start."""
@@ -286,19 +289,28 @@ class Monitor:
         return rollback.checkpoint_id
 
     def _list_skipped_rows(self, model, step):
-        """With `ElasticBatchSize`, they are those of the last group that has delivered `step`."""
+        """With `ElasticBatchSize`, they are those of the last group whose model has `step`."""
         cuts, order = set(), model.order
-        for group in reversed(self._simulation.groups) if order.job.is_elastic else ():
-            index = step - group.models[0].step
-            if index >= 0 and group.models[0].order is order and group.get_step(index):
-                cuts.add((group.models[index].item_count, len(group.steps[index].items)))
-                ancestor = group.models[index]
-                while ancestor.parent and ancestor.step > model.step:
-                    ancestor = ancestor.parent
-                if ancestor[:3] != model[:3]:
-                    cuts.add((-1, 0))  # The target is on another branch.
-                if all(member.finished_count > index for member in group.members):
-                    break
+        started = sorted(
+            (g for g in self._simulation.groups if g.run_number), key=lambda g: -g.run_number
+        )
+        for group in started if order.job.is_elastic else ():
+            if group.models[0].order is not order:
+                continue
+            if (index := step - group.models[0].step) >= 0 and not group.get_step(index):
+                continue
+            following = group.models[max(0, index + 1)]
+            while following.parent and following.parent.step > step:
+                following = following.parent
+            if not (ancestor := following.parent):  # The trainer has loaded this model.
+                continue
+            cuts.add((ancestor.item_count, following.batch_size))
+            while ancestor.parent and ancestor.step > model.step:
+                ancestor = ancestor.parent
+            if ancestor[:3] != model[:3]:
+                cuts.add((-1, 0))  # The target is on another branch.
+            if all(member.finished_count > index for member in group.members):
+                break
         else:
             cuts.add((-1, 0))
         has_other_order = any(

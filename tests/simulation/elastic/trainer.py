@@ -3,12 +3,12 @@
 import json
 from collections import defaultdict, deque
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from exactstream.coordination.messages import CursorReport, DependencyResult
 from exactstream.coordination.stopping import StopParticipant
 from exactstream.elastic.member_group import JoinRequest
-from exactstream.elastic.messages import Position
+from exactstream.elastic.messages import ModelPosition, Position
 from tests.simulation.monitor import check_condition, check_equal
 
 _OUTCOME_SECONDS = 6  # Two ping intervals of 2 s, 1 s without an answer, and a margin.
@@ -226,6 +226,7 @@ class Member:
 
     def _record_position(self, index, position):
         model = self.group.models[index]
+        position = ModelPosition(*astuple(position), self.group.run_number)
         if model.position and model.position.item_number >= 0 and index:
             check_equal(position, model.position, "next_position on two members")
         self.group.models[index] = model._replace(position=position)

@@ -6,7 +6,7 @@ from concurrent.futures import Future
 from exactstream.checkpoint.resumption import ResumePoint
 from exactstream.elastic.coordinator.log_replica import LogReplica
 from exactstream.elastic.coordinator.workers import PendingGroup, fail_join
-from exactstream.elastic.group_log import GroupLog, GroupRecord
+from exactstream.elastic.group_log import GroupLog, GroupRecord, create_position_error
 from exactstream.elastic.messages import Position
 from exactstream.errors import CheckpointError, ConfigurationError, GroupError
 from exactstream.order.state import JobSettings
@@ -47,22 +47,18 @@ class GroupStarter:
         position, is_resumed_step = group.position, step == point.state.step
         if position and position.step != step:
             raise ConfigurationError(f"position is that of step {position.step}, but step={step}")
-        self._expected = (
-            position if position and position.lineage_id == point.lineage.lineage_id else None
-        )
+        is_own = position and position.lineage_id == point.lineage.lineage_id
+        self._expected = position.to_position() if position and is_own else None
         if not job.is_elastic:
             return
         if self._expected:
             self._item_number = self._expected.item_number
         elif is_resumed_step and (position or not step or not self._last_run_number):
             self._item_number = point.item_number
-        elif not step:
-            self._item_number = 0
+        elif not step or (position and step < point.state.step):
+            self._item_number = 0  # `GroupLog` checks that the lineage starts there.
         elif position:
-            raise ConfigurationError(
-                f"the position of step {step} is from another job, or from a run with other "
-                f"settings. This launch resumes at step {point.state.step}"
-            )
+            raise create_position_error(step, point.state.step)
         else:
             raise ConfigurationError(
                 f"with ElasticBatchSize, step={step} identifies no rows. Pass "
@@ -79,6 +75,7 @@ class GroupStarter:
             last_run_number,
             self._item_number,
             lambda: len(self.group.list_waiting_workers()) < self.group.member_count,
+            self.group.position,
         )
 
     def set_record(self, record: Future[GroupRecord]) -> None:

@@ -36,6 +36,7 @@ from exactstream.elastic.messages import (
     Position,
 )
 from exactstream.errors import (
+    CheckpointError,
     CheckpointLocationLostError,
     ConfigurationError,
     GroupError,
@@ -210,6 +211,10 @@ class Leadership:
         if self.error or self._starter or not self._launch:
             return
         replica = self._launch[1]
+        if self.production and isinstance(replica.error, CheckpointError):
+            # Another group may have expired this part. The next join reads the log, or raises.
+            self._handle_fence_error(GroupError(f"the group's step log has ended: {replica.error}"))
+            replica.discard_log()
         if self.production and replica.error and not isinstance(replica.error, StorageError):
             raise replica.error
         interval_seconds = _FENCE_SECONDS if self.production else _FOLLOW_SECONDS

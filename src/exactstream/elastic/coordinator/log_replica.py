@@ -57,6 +57,9 @@ class LogReplica:
         assert self.log
         self._start_request(partial(self._store.append_segment, segment), self.log.add_segment)
 
+    def discard_log(self) -> None:
+        self.log = self.error = None
+
     def release_items(self, item_number: int) -> None:
         if self.log and (item_number := item_number - _KEPT_ITEM_COUNT) > self.log.start_item:
             self.log.release_items(min(item_number, self.log.head_item))

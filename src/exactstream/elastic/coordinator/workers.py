@@ -11,7 +11,7 @@ from exactstream.elastic.messages import (
     Hello,
     Holding,
     JoinFailure,
-    Position,
+    ModelPosition,
     ServerHeartbeat,
 )
 from exactstream.errors import GroupError
@@ -73,7 +73,7 @@ class PendingGroup:
     first_join: GroupJoin
     member_count: int
     joins: dict[int, tuple[Worker, GroupJoin]] = field(default_factory=dict)
-    position: Position | None = None
+    position: ModelPosition | None = None
     has_requested_host: bool = False
     has_reread_launch: bool = False
     _missing_description: str = ""
@@ -117,11 +117,12 @@ class PendingGroup:
     def add_join(self, worker: Worker, join: GroupJoin) -> None:
         """Raise `GroupError` if `join` contradicts an earlier one."""
         first, index = self.first_join, _get_member_index(join)
-        values = {
+        values: dict[str, tuple[object, object]] = {
             "world_size": (first.world_size, join.world_size),
             "step": (first.step, join.step),
-            "position": (self.position or join.position, join.position or self.position),
         }
+        if self.position and join.position:
+            values["position"] = (self.position.to_position(), join.position.to_position())
         prefix = f"the members of group {join.group_id!r} disagree:"
         for name, (expected, actual) in values.items():
             if expected != actual:
