@@ -3,8 +3,10 @@
 import http.client
 import re
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import replace
+from functools import partial, partialmethod
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
@@ -12,11 +14,15 @@ import pytest
 from exactstream import remove_copies
 from exactstream.errors import StorageError
 from exactstream.index.deletion import takedown
-from exactstream.storage import open_store
+from exactstream.index.shuffled.tombstones import GroupObjects
+from exactstream.storage import object_editor, open_store
+from exactstream.storage.object_editor import ObjectEditor
+from exactstream.storage.posix import PosixStore
+from exactstream.storage.remote import RemoteStore
 from tests.storage.test_azure_sas import BlobServer
 from tests.storage.test_error_text import create_options
 from tests.support.credential_server import run_http_server
-from tests.support.marker_search import iterate_decodings
+from tests.support.marker_search import find_markers, iterate_decodings
 from tests.support.rebuilds import list_keys, rebuild_index, write_keys
 
 
@@ -101,3 +107,44 @@ def test_small_upload_to_azure_needs_blocks_that_a_later_write_discards(tmp_path
         open_store("az://web", create_options("az", url)).upload_file("copy", path)
     assert server.blobs == {"copy": b"text"}
     assert "comp=blocklist" in "".join(server.requests)
+
+
+@pytest.mark.parametrize("is_remote", [False, True])
+@pytest.mark.parametrize("writer", ["build", "takedown", "takedown that copies parts"])
+@pytest.mark.parametrize("is_paused_after_check", [False, True])
+def test_writer_that_pauses_at_its_precondition_never_stores_erased_text(
+    request, tmp_path, monkeypatch, is_remote, writer, is_paused_after_check
+):
+    def run_later_takedown():
+        with ThreadPoolExecutor(1) as executor:  # This thread may be inside obstore.
+            executor.submit(remove_copies, location, row_ids=[8], supersede=True).result()
+        is_erased.set()
+
+    def check_and_pause(*arguments):
+        check = partial(check_tombstones, *arguments)
+        calls = [pending_calls.pop(), check] if pending_calls else [check]
+        for call in reversed(calls) if is_paused_after_check else calls:
+            call()
+
+    def upload_and_search(instance, upload, *arguments):
+        upload(instance, *arguments)
+        if is_erased.is_set():  # A kill at this point would leave these rows.
+            stored_keys.append(find_markers(location))
+
+    monkeypatch.chdir(tmp_path)
+    location = request.getfixturevalue("bucket").url if is_remote else "index"
+    pending_calls, is_erased, stored_keys = [run_later_takedown], threading.Event(), []
+    write_keys("a.jsonl", list_keys("a"))
+    rebuild_index(location, always_copy=True)
+    check_tombstones = GroupObjects._check_tombstones
+    monkeypatch.setattr(GroupObjects, "_check_tombstones", check_and_pause)
+    monkeypatch.setattr(object_editor, "_MIN_PART_COUNT", 1 if "parts" in writer else 3)
+    methods = [(PosixStore, "upload_file"), (RemoteStore, "upload_file")]
+    for owner, name in [*methods, (ObjectEditor, "upload_changes")]:
+        monkeypatch.setattr(owner, name, partialmethod(upload_and_search, getattr(owner, name)))
+    if writer == "build":
+        write_keys("b.jsonl", list_keys("b"))
+        rebuild_index(location, always_copy=True)
+    else:
+        remove_copies(location, row_ids=[7])
+    assert all("a9" in keys and "a8" not in keys for keys in [*stored_keys, find_markers(location)])

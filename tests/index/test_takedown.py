@@ -80,10 +80,10 @@ def run_before_upload(monkeypatch, name_suffix, function):
     """Call `function` once, when an object's content is ready but not yet stored."""
     upload_file, pending = PosixStore.upload_file, [function]
 
-    def call_and_upload(store, name, path):
+    def call_and_upload(store, name, *arguments):
         if name.endswith(name_suffix) and pending:
             pending.pop()()
-        upload_file(store, name, path)
+        upload_file(store, name, *arguments)
 
     monkeypatch.setattr(PosixStore, "upload_file", call_and_upload)
 

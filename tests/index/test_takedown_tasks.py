@@ -32,12 +32,12 @@ takedown._count_threads = lambda _: 1
 takedown_tasks._TIMEOUT_SECONDS = float(sys.argv[4])
 upload_changes, names = ObjectEditor.upload_changes, []
 
-def print_and_upload(editor):
+def print_and_upload(editor, precondition):
     names.append(editor._name)
     print(editor._name, flush=True)
     if len(names) == int(sys.argv[3]):
         os.kill(os.getpid(), int(sys.argv[2]))
-    upload_changes(editor)
+    upload_changes(editor, precondition)
     if len(names) == int(sys.argv[5]):
         os._exit(1)
 
@@ -121,7 +121,6 @@ def test_paused_call_is_overtaken_and_restores_no_row_of_a_later_takedown(
     assert set(map(int, find_markers(index_location))) == set(range(ROW_COUNT // 3))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an upload has no precondition")
 def test_paused_call_that_is_killed_after_its_upload_restores_no_row(index_location, monkeypatch):
     monkeypatch.setattr(takedown_tasks, "_TIMEOUT_SECONDS", 1.0)
     with start_call(index_location, signal.SIGSTOP, 1, 1, last_upload_number=1) as paused:

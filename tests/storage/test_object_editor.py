@@ -3,6 +3,7 @@
 import os
 import random
 import threading
+from base64 import b64encode
 from contextlib import closing
 
 import pytest
@@ -12,6 +13,7 @@ from exactstream.storage import open_store, remnants
 from exactstream.storage.base import ObjectChangedError
 from exactstream.storage.object_editor import ObjectEditor
 from tests.support.fault_proxy import run_fault_proxy
+from tests.support.minio import run_minio_server
 
 PART_BYTES = 5 << 20
 CONTENT = random.Random(0).randbytes(4 * PART_BYTES + 1000)
@@ -84,3 +86,22 @@ def test_two_versions_of_equal_size_are_never_combined(store):
     with pytest.raises(ObjectChangedError):
         edit_object(store, [0], before_upload=lambda: store.write_object("object", other_content))
     assert store.read_object("object") == other_content
+
+
+def test_edited_object_keeps_the_configured_encryption(monkeypatch):
+    environment = {"MINIO_KMS_SECRET_KEY": f"test-key:{b64encode(bytes(32)).decode()}"}
+    with run_minio_server(environment=environment) as server:
+        bucket = server.create_bucket()
+        for algorithm in ("AES256", "aws:kms"):
+            config = {"aws_server_side_encryption": algorithm}
+            config |= {"aws_sse_kms_key_id": "test-key"} if algorithm == "aws:kms" else {}
+            with (
+                closing(open_store(bucket.url, bucket.get_options(config=config))) as store,
+                closing(store.s3_settings.create_botocore_client()) as client,
+            ):
+                store.write_object("object", CONTENT)
+                monkeypatch.setattr(store, "upload_file", None)
+                expected = edit_object(store, [PART_BYTES])
+                assert store.read_object("object") == expected
+                metadata = client.head_object(Bucket=bucket.name, Key="object")
+                assert metadata.get("ServerSideEncryption") == algorithm

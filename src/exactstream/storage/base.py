@@ -14,6 +14,7 @@ Location: TypeAlias = str | os.PathLike[str]
 """A directory path, or a URL such as `s3://bucket/prefix`."""
 
 Config: TypeAlias = dict[str, str | bool]
+Precondition: TypeAlias = Callable[[], None] | None
 
 # One connection to a cloud store transfers about this much in the time of one empty request.
 BYTES_PER_LATENCY = 2 << 20
@@ -173,8 +174,15 @@ class Store(Protocol):
         objects: unlike `write_object`, it is hedged.
         """
 
-    def upload_file(self, name: str, source_path: str | os.PathLike[str]) -> None:
-        """Like `write_object`, with the content streamed from a local file."""
+    def upload_file(
+        self, name: str, source_path: str | os.PathLike[str], precondition: Precondition = None
+    ) -> None:
+        """Like `write_object`, with the content streamed from a local file.
+
+        Each attempt calls `precondition`, which cancels the upload by raising `ObjectChangedError`.
+        On a file system and on S3, a `clean_remnants` that starts after that call makes the attempt
+        fail, unless it has finished.
+        """
 
     def list_objects(self, prefix: str = "") -> list[ObjectInfo]:
         """Return the objects at any depth under the directory `prefix`, sorted by name.

@@ -18,12 +18,14 @@ def publish_file(
     *,
     replace: bool,
     check_cancelled: Callable[[], None],
+    precondition: Callable[[], None] | None = None,
 ) -> bool:
     """Write and sync a file, give it the name `path`, and sync its directory.
 
     Returns False if `path` exists and `replace` is false. The directory is synced in that case
     too, because the caller will act on a file whose writer may have died before syncing it.
     `check_cancelled` is called before the file gets its name, and can raise to prevent that.
+    So can `precondition`, during and after which deleting the temporary file prevents it too.
     """
     directory_path, name = os.path.split(path)
     temporary_name = TEMPORARY_PREFIX + os.urandom(12).hex()
@@ -34,6 +36,9 @@ def publish_file(
                 write_content(file)
                 file.flush()
                 os.fsync(descriptor)
+                if precondition:
+                    source = _link_temporary_file(directory, source, temporary_name)
+                    precondition()
                 check_cancelled()
                 if replace:
                     _replace_file(directory, source, name, temporary_name)
@@ -96,8 +101,12 @@ def _link_if_absent(directory: int, source: str, name: str) -> bool:
 
 
 def _replace_file(directory: int, source: str, name: str, temporary_name: str) -> None:
+    if source == temporary_name or not _link_if_absent(directory, source, name):
+        _link_temporary_file(directory, source, temporary_name)
+        os.replace(temporary_name, name, src_dir_fd=directory, dst_dir_fd=directory)
+
+
+def _link_temporary_file(directory: int, source: str, temporary_name: str) -> str:
     if source != temporary_name:
-        if _link_if_absent(directory, source, name):
-            return
         os.link(source, temporary_name, src_dir_fd=directory, dst_dir_fd=directory)
-    os.replace(temporary_name, name, src_dir_fd=directory, dst_dir_fd=directory)
+    return temporary_name

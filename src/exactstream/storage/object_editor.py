@@ -9,7 +9,7 @@ from functools import cached_property, lru_cache, partial
 from typing import IO, TYPE_CHECKING, Any, cast
 
 from exactstream.errors import StorageError
-from exactstream.storage.base import Store
+from exactstream.storage.base import ObjectChangedError, Precondition, Store
 from exactstream.storage.temporary_file import open_temporary_file
 
 if TYPE_CHECKING:  # A worker that reads a local index does not import obstore.
@@ -81,20 +81,20 @@ class ObjectEditor(ExitStack):
         if not (is_s3 and self._version and self._part_count >= _MIN_PART_COUNT):
             self._download_object()
 
-    def upload_changes(self) -> None:
-        """Replace the object atomically."""
+    def upload_changes(self, precondition: Precondition = None) -> None:
+        """Replace the object atomically. See `Store.upload_file` for `precondition`."""
         if not self._is_downloaded:
             if self.file.seek(0, os.SEEK_END) > self.size:
                 self._download_parts(range(self._part_count - 1, self._part_count))
             try:
-                return self._upload_local_parts()
+                return self._upload_local_parts(precondition)
             except StorageError as error:  # Not every S3-compatible server can copy a part.
                 logger.info(
                     "uploading all of %s, since copying parts failed: %s", self._name, error
                 )
         self._download_object()
         self.file.flush()
-        return self._store.upload_file(self._name, self.file.name)
+        return self._store.upload_file(self._name, self.file.name, precondition)
 
     def _read_stored_range(self, start: int, stop: int) -> bytes:
         return self._store.read_range(
@@ -122,7 +122,7 @@ class ObjectEditor(ExitStack):
     def _get_bounds(self, parts: range) -> tuple[int, int]:
         return parts.start * self._part_bytes, min(parts.stop * self._part_bytes, self.size)
 
-    def _upload_local_parts(self) -> None:
+    def _upload_local_parts(self, precondition: Precondition) -> None:
         from exactstream.storage.remnants import send_botocore_request
 
         store = cast("RemoteStore", self._store)
@@ -133,18 +133,25 @@ class ObjectEditor(ExitStack):
         def send_request(method: Any, **arguments: Any) -> Any:
             return send_botocore_request(store, partial(method, **target, **arguments), "write")
 
-        upload = {"UploadId": send_request(client.create_multipart_upload)["UploadId"]}
+        assert store.s3_settings
+        encryption = store.s3_settings.get_encryption_arguments()
+        upload = {
+            "UploadId": send_request(client.create_multipart_upload, **encryption)["UploadId"]
+        }
+        customer_key = {k: v for k, v in encryption.items() if k.startswith("SSECustomer")}
+        part = upload | customer_key
 
         def upload_part(number: int, run: range) -> dict[str, Any]:
             start, stop = self._get_bounds(run)
             if run.start in self._local_parts:
                 self.file.seek(start)
                 body = self.file.read(stop - start if stop < self.size else -1)
-                result = send_request(client.upload_part, **upload, PartNumber=number, Body=body)
+                result = send_request(client.upload_part, **part, PartNumber=number, Body=body)
             else:
                 result = send_request(
                     client.upload_part_copy,
-                    **upload,
+                    **part,
+                    **{f"CopySource{name}": value for name, value in customer_key.items()},
                     PartNumber=number,
                     CopySource=dict(target),
                     CopySourceRange=f"bytes={start}-{stop - 1}",
@@ -155,10 +162,10 @@ class ObjectEditor(ExitStack):
         try:
             runs = self._divide_parts(range(self._part_count), _MAX_COPIED_PART_COUNT)
             parts = [upload_part(number, run) for number, run in enumerate(runs, 1)]
-            send_request(
-                client.complete_multipart_upload, **upload, MultipartUpload={"Parts": parts}
-            )
-        except StorageError:
+            if precondition:
+                precondition()
+            send_request(client.complete_multipart_upload, **part, MultipartUpload={"Parts": parts})
+        except (ObjectChangedError, StorageError):
             with suppress(StorageError):
                 send_request(client.abort_multipart_upload, **upload)
             raise

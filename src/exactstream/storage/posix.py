@@ -15,6 +15,7 @@ from typing import BinaryIO, NamedTuple
 from exactstream.errors import StorageError
 from exactstream.storage.base import (
     ObjectVersion,
+    Precondition,
     StorageOptions,
     Store,
     check_object_name,
@@ -135,7 +136,9 @@ class PosixStore(RetryingStore):
     def create_if_absent(self, name: str, data: bytes) -> bool:
         return self._publish_object(name, lambda file: file.write(data), len(data), replace=False)
 
-    def upload_file(self, name: str, source_path: str | os.PathLike[str]) -> None:
+    def upload_file(
+        self, name: str, source_path: str | os.PathLike[str], precondition: Precondition = None
+    ) -> None:
         import shutil
 
         with open(source_path, "rb") as source:
@@ -145,7 +148,7 @@ class PosixStore(RetryingStore):
                 shutil.copyfileobj(source, file, 1 << 20)
 
             size = os.fstat(source.fileno()).st_size
-            self._publish_object(name, copy_content, size, replace=True)
+            self._publish_object(name, copy_content, size, replace=True, precondition=precondition)
 
     def list_object_versions(self, prefix: str = "") -> list[ObjectVersion]:
         # One walk misses a file that moves into a directory that it has already read.
@@ -303,16 +306,22 @@ class PosixStore(RetryingStore):
                 return sync_directory(path := os.path.dirname(path))
 
     def _publish_object(
-        self, name: str, write_content: Callable[[BinaryIO], object], size: int, *, replace: bool
+        self,
+        name: str,
+        write_content: Callable[[BinaryIO], object],
+        size: int,
+        *,
+        replace: bool,
+        precondition: Precondition = None,
     ) -> bool:
+        publish = partial(publish_file, replace=replace, precondition=precondition)
+
         def write_file(path: str, report_progress: Callable[[], None]) -> bool:
             directory = os.path.dirname(path)
             _check_mounted(self._find_mount())
             try:
                 os.makedirs(directory, exist_ok=True)
-                is_published = publish_file(
-                    path, write_content, replace=replace, check_cancelled=report_progress
-                )
+                is_published = publish(path, write_content, check_cancelled=report_progress)
                 # Another process may have created these directories without syncing them yet.
                 sync_ancestors(directory, self.location if self._is_location_durable else "/")
             except (FileNotFoundError, FileExistsError) as error:

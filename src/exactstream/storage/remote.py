@@ -3,7 +3,7 @@
 import os
 import re
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextvars import copy_context
 from functools import partial
 from itertools import pairwise
@@ -15,6 +15,7 @@ from exactstream.storage import client_errors, read_check
 from exactstream.storage.base import (
     ObjectChangedError,
     ObjectVersion,
+    Precondition,
     StorageOptions,
     check_object_name,
     check_object_size,
@@ -117,13 +118,15 @@ class RemoteStore(RetryingStore):
         hedge_bytes = len(data) if len(data) <= _SMALL_OBJECT_BYTES else None
         return self._run_upload(name, request_create, len(data), hedge_bytes=hedge_bytes)
 
-    def upload_file(self, name: str, source_path: str | os.PathLike[str]) -> None:
+    def upload_file(
+        self, name: str, source_path: str | os.PathLike[str], precondition: Precondition = None
+    ) -> None:
         from pathlib import Path
 
         # A takedown invalidates a multipart upload, but no late PUT. See journal/late-upload.md.
         size = os.path.getsize(source_path)
         is_abortable = self.url.service in ("s3", "azure") and size > 0
-        self._upload_object(name, Path(source_path), size, is_abortable=is_abortable)
+        self._upload_object(name, Path(source_path), size, precondition, is_abortable=is_abortable)
 
     def list_object_versions(self, prefix: str = "") -> list[ObjectVersion]:
         return self._list_directory(prefix, confirms_end=self.url.service in ("s3", "gcs"))
@@ -276,19 +279,35 @@ class RemoteStore(RetryingStore):
         return data
 
     def _upload_object(
-        self, name: str, source: "bytes | Path", size: int, *, is_abortable: bool = False
+        self,
+        name: str,
+        source: "bytes | Path",
+        size: int,
+        precondition: Precondition = None,
+        *,
+        is_abortable: bool = False,
     ) -> None:
         key = self._get_key(name)
         part_size = max(_MIN_UPLOAD_PART_BYTES, size // _MAX_UPLOAD_PART_COUNT + 1)
         is_multipart = is_abortable or size > part_size
 
+        def iterate_parts(path: "Path", check: Callable[[], None]) -> Iterator[bytes]:
+            """obstore creates the upload before the first part, and completes it after the last."""
+            with path.open("rb") as file:
+                yield from iter(partial(file.read, part_size), b"")
+            check()
+
         def request_upload(backend: Backend) -> None:
-            data = None
+            data = parts = None
             if size <= part_size:
                 data = source.read_bytes() if isinstance(source, os.PathLike) else source
+            if precondition and self.s3_settings and is_multipart and not isinstance(source, bytes):
+                parts = iterate_parts(source, precondition)
+            elif precondition:
+                precondition()
             result = backend.put(
                 key,
-                data or source,
+                parts or data or source,
                 use_multipart=is_multipart,
                 chunk_size=part_size,
                 max_concurrency=_UPLOAD_CONCURRENCY,

@@ -113,6 +113,22 @@ class S3Settings:
                 "AWS_PROFILE, or AWS_SKIP_SIGNATURE=true for a public bucket"
             )
 
+    def get_encryption_arguments(self) -> dict[str, Any]:
+        """Return the arguments with which botocore encrypts a new object as obstore does."""
+        from base64 import b64decode
+
+        settings, arguments = self._settings, dict[str, Any]()
+        if (algorithm := settings.get("server_side_encryption")) == "sse-c":
+            key = b64decode(str(settings["sse_customer_key_base64"]))
+            return {"SSECustomerAlgorithm": "AES256", "SSECustomerKey": key}
+        if algorithm:
+            arguments["ServerSideEncryption"] = algorithm
+            if key_id := settings.get("sse_kms_key_id"):
+                arguments["SSEKMSKeyId"] = key_id
+            if "sse_bucket_key_enabled" in settings:
+                arguments["BucketKeyEnabled"] = is_true(settings["sse_bucket_key_enabled"])
+        return arguments
+
     def create_botocore_client(self, max_attempt_count: int = 3) -> Any:
         """Return a client with the same endpoint and keys, for the requests that obstore lacks."""
         from urllib.parse import urlsplit

@@ -6,6 +6,7 @@ fingerprint and all checkpoints stay valid, and a job can read either version of
 
 import threading
 from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from typing import IO, NamedTuple
 
 import numpy as np
@@ -21,7 +22,7 @@ from exactstream.index.subsets import compute_subset_chunks
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import IntArray, compute_offsets
 from exactstream.storage import Store
-from exactstream.storage.base import BYTES_PER_LATENCY
+from exactstream.storage.base import BYTES_PER_LATENCY, ObjectChangedError
 from exactstream.storage.object_editor import ObjectEditor
 
 _ReadRange = Callable[[int, int], bytes]
@@ -80,8 +81,8 @@ class GroupObjects:
     ) -> bool:
         """Atomically replace an object if it holds any of `rows`. Return whether it did.
 
-        An upload overwrites the work of a takedown that began during it, so the list of tombstones
-        is read again. `limit` is the `download_limit` of `ObjectEditor`.
+        Where no takedown can abort an upload, it overwrites the work of one that began during it,
+        so the list of tombstones is read again. `limit` is the `download_limit` of `ObjectEditor`.
         """
         is_changed, failure_count = False, 0
         while True:
@@ -112,7 +113,7 @@ class GroupObjects:
             rows = RowRanges.from_union([rows, self._read_tombstones(store, object_number)])
             selected = self._select_blocks(store, object_number, editor.read_range, table, rows)
             if _erase_rows(editor.file, selected):
-                editor.upload_changes()
+                editor.upload_changes(partial(self._check_tombstones, store, object_number, rows))
         return rows
 
     def iterate_stored_rows(
@@ -154,6 +155,12 @@ class GroupObjects:
         tombstones = read_tombstones(store, file_ids=[file.file_id for file in self.files])
         return self.locate_tombstones(tombstones, object_number)
 
+    def _check_tombstones(self, store: Store, object_number: int, erased_rows: RowRanges) -> None:
+        """The precondition of an upload. A takedown records its rows before it aborts uploads."""
+        if not self._read_tombstones(store, object_number).is_subset(erased_rows):
+            name = layout.get_copy_name(self.group.key, object_number)
+            raise ObjectChangedError(f"a takedown began during the upload of {name}")
+
     def upload_object(
         self, store: Store, object_number: int, file: IO[bytes], table: IntArray
     ) -> None:
@@ -163,17 +170,19 @@ class GroupObjects:
             file.seek(start)
             return file.read(stop - start)
 
-        def erase_recorded_rows() -> bool:
+        name, is_stored = layout.get_copy_name(self.group.key, object_number), False
+        while True:
             rows = self._read_tombstones(store, object_number)
-            return _erase_rows(
-                file, self._select_blocks(store, object_number, read_range, table, rows)
-            )
-
-        is_stored = False
-        while erase_recorded_rows() or not is_stored:
+            selected = self._select_blocks(store, object_number, read_range, table, rows)
+            if not _erase_rows(file, selected) and is_stored:
+                return
             file.flush()
-            store.upload_file(layout.get_copy_name(self.group.key, object_number), file.name)
-            is_stored = True
+            precondition = partial(self._check_tombstones, store, object_number, rows)
+            try:
+                store.upload_file(name, file.name, precondition)
+                is_stored = True
+            except ObjectChangedError:
+                is_stored = False
 
     def _select_blocks(
         self,
