@@ -15,6 +15,11 @@ fails. So does a build that inherits a takedown. On a file system it deletes the
 On Azure, `upload_file` always uploads blocks. The takedown's rewrite discards an object's uncommitted ones, so a delayed commit fails. On
 Azurite, with an account key and with a SAS token, the delayed request restored the text before that change, and gets status 400 now.
 
+**A paused writer** had no upload to abort yet. It uploaded after the later takedown, and was killed before it read the tombstones again.
+`upload_file` now calls a precondition once its upload can be aborted, which reads the list. A takedown records its rows before it aborts, so
+one of the two sees the other. `If-Match` was rejected: a file system has none, and it cannot protect a build's first upload of an object. Each upload
+costs one more read of the list. Without the precondition, all 12 cases of the test fail.
+
 **Open.** GCS remains, and on Azure a sidecar or a failed build's missing object, which no takedown rewrites. obstore can neither list nor abort uploads, and its conditional overwrite needs the whole object in
 memory, which can be gigabytes. The command fails there without `--allow-unchecked-versions`.
 

@@ -1,8 +1,10 @@
 """A listing is complete or raises, and a deletion is durable and follows no link."""
 
 import os
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from urllib.parse import parse_qsl, urlsplit
 
@@ -269,3 +271,18 @@ def test_file_that_moves_by_copy_and_delete_is_listed_once(tmp_path, monkeypatch
     monkeypatch.setattr(os, "scandir", move_and_scan)
     files = select_files(store, SelectionRequest(["*"])).files
     assert [file.name for file in files] == ["b.jsonl"]
+
+
+def test_http_server_without_listings_gets_one_request():
+    methods = []
+
+    class Handler(BaseHTTPRequestHandler):
+        def log_request(self, *_):
+            methods.append(self.command)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=(0.02,), daemon=True).start()
+        with pytest.raises(StorageError, match="501"):
+            open_store(f"http://127.0.0.1:{server.server_port}").list_objects()
+        server.shutdown()
+    assert methods == ["PROPFIND"]

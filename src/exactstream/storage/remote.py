@@ -179,7 +179,10 @@ class RemoteStore(RetryingStore):
             check = ListingCheck(
                 self._client, self.url, directory_key, self._known_key, self._count_request
             )
-            entries = list_keys(self._client.multi_request_backend, directory_key)
+            # WebDAV needs one request, and obstore would retry another server's 501 for seconds.
+            is_http = self.url.service == "http"
+            backend = self._backend if is_http else self._client.multi_request_backend
+            entries = list_keys(backend, directory_key)
             if confirms_end:
                 entries = check.confirm_entries(entries)
             return [
