@@ -24,7 +24,9 @@ like `subset`, so the order, the step log and the checkpoints have no new state.
 - That check also accepts a few tracked moves. Here any move from the job's build refuses the source. Subtracting the moved rows would be exact,
   but every worker would read the match objects at each start.
 
-`consume` and `verify` lack the option: `verify` derives a source's rows from the present data files, which no longer describe the earlier build.
+- A worker refused an empty selection when it opened the latest build, although the checkpoint kept the source on another. Rank 0 now checks the pinned build.
+
+The present data files no longer describe the earlier build, so `verify` takes that build's paths and row counts from the checkpoint location.
 
 ## Detached indexes
 
@@ -35,24 +37,12 @@ A flag that only skips the run's check would lose data: the next build would tak
 those files and never copy their groups again. That makes a renamed or resharded original a duplicate, which the build refuses by its digests and matches.
 
 **Limits.** A group cannot be rewritten from its own copy, so a file of a detached index can be erased but not removed, and jobs must keep excluding it.
-Without key columns, a reshard is recognized only above the threshold for bulk copies, and while no earlier file is edited.
 
-## Training before the build ends
+**Bugs of the first version.**
 
-This was not built. The design of sequential partitions is still right, and the parts above make it smaller:
-
-1. The first rank stores the file list, and divides its groups into partitions of 1, 2, 4, ... groups. A group depends on no other in a first build.
-2. Each partition is published as a build that has all earlier ones. That is an append, which [costs what it adds](appends.md), so the chain costs about one build.
-3. A job reads partition k as `added_after` partition k - 1, in turn. The first group has 128 files, and takes about a minute on 32 cores at the measured 12 CPU s/GB.
-
-What stands in the way:
-
-- **One source with several builds.** The fingerprint and row count of partition k are unknown when the job starts, but the settings, the split count, the
-  lineage of the step log and each worker's open indexes are fixed before the first step. A phase would have to name a build, which workers open while
-  they run, and the planner would need a state that waits for a publication. That touches the planner, the elastic coordinator and the checkpoints at once.
-- **Row IDs.** They are prefix sums over the sorted paths, so each partition renumbers the earlier ones. Exclusions, bad-row lists and `verify` need
-  IDs that count by partition, which is a new index version.
-- **Refusals after training.** A duplicate key or a damaged file in partition 9 would stop a job that has trained for days, instead of a build.
-- **The shuffle.** The first steps mix 128 files instead of all. Its validation loss is unmeasured.
-
-Until then, a user can index a tenth of the files, start the job, index all files, and add them with `added_after` at a resume. The order then depends on that step.
+| Bug | Fix |
+|---|---|
+| A reshard counted only if its file was edited, which needs 4,096 copied rows. That also refused copies of files that still exist. | The build counts the stored matches, from both sides: a shard may be tiny, or mostly new rows. A key accepts real duplicates. |
+| After damage to the root and both backups, the recovered root was not detached, and the build dropped the deleted files. | The log has the flag. The build uses the root and table of resumed jobs, and without those drops no file unless that is confirmed. |
+| The groups that only earlier builds have were not read back, although their jobs stop checking the originals. | The first detached build reads all published groups. |
+| A takedown's multipart edit on S3 passed no encryption settings, so the object got the bucket's default. | It passes them. SSE-S3 and SSE-KMS are tested on MinIO. SSE-C needs TLS, and is not. |

@@ -5,8 +5,7 @@ import random
 import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
-from itertools import islice
+from itertools import chain, islice
 from pathlib import Path
 
 import pytest
@@ -111,13 +110,12 @@ def test_damaged_copy_is_not_detached(is_truncated, world_size):
         ("b", range(100, 210), {}, r"changed or unselected files \['b\.jsonl'\].*'a\.jsonl'"),
         ("c", [200], {"exclude": "b.jsonl"}, r"changed or unselected files \['b\.jsonl'\]"),
         ("renamed", range(100), {}, r"'renamed\.jsonl' repeats rows of 'a\.jsonl'"),
-        ("resharded", range(99, 0, -1), {}, r"'resharded\.jsonl' repeats rows of files"),
+        ("resharded", range(99, 0, -1), {}, r"'resharded\.jsonl' repeats rows of 'a\.jsonl'"),
         ("c", [200], {"columns": ["id"]}, "cannot be copied with"),
         ("c", [200], {"prefer_in_place": True}, "not possible in a detached index"),
     ],
 )
-def test_build_that_would_lose_or_repeat_rows_is_refused(monkeypatch, name, keys, options, message):
-    monkeypatch.setattr("exactstream.index.history.origin_search._MIN_BULK_COPY_ROW_COUNT", 50)
+def test_build_that_would_lose_or_repeat_rows_is_refused(name, keys, options, message):
     run_build(detach=True)
     Path("data/a.jsonl").unlink()
     write_file(name, keys)
@@ -165,24 +163,78 @@ def test_error_for_a_damaged_block_does_not_advise_deleting_the_only_copy():
         read_keys()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only bulk copies count as reshards")
-def test_reshard_into_small_files_repeats_no_row():
+@pytest.mark.parametrize(
+    "shards",
+    [
+        [range(0, 200, 2), range(1, 200, 2)],
+        [range(3, 40, 9)],
+        [[*range(i, 200, 4), *range(1000 * i + 1000, 1000 * i + 1500)] for i in range(4)],
+    ],
+)
+@pytest.mark.parametrize("world_size", [1, 2])
+def test_reshard_into_small_files_repeats_no_row(shards, world_size):
     run_build(detach=True)
     shutil.rmtree("data")
-    write_file("c", range(0, 200, 2))
-    write_file("d", range(1, 200, 2))
-    with suppress(DataError):
-        run_build()
+    for number, keys in enumerate(shards):
+        write_file(number, keys)
+    write_file("new", range(200, 300))
+    paths = [f"{number}.jsonl" for number in range(len(shards))]
+    with pytest.raises(DataError, match=re.escape(f"(--exclude): {paths}")) as error:
+        run_build(world_size=world_size)
+    assert read_keys() == list(range(200))
+    (key,) = re.findall(r"--confirm-deletions=(\w+)", str(error.value))
+    run_build(confirm_deletions=key, world_size=world_size)
+    assert read_keys() == sorted(chain(range(300), *shards))
+
+
+def test_ordinary_duplicates_and_copies_of_present_files_are_accepted():
+    run_build(detach=True)
+    Path("data/a.jsonl").unlink()
+    write_file("c", keys := [*range(30), *range(200, 300)])
+    write_file("d", range(199, 99, -1))
+    run_build()
+    assert read_keys() == sorted([*range(200), *keys, *range(100, 200)])
+
+
+def damage_objects(*patterns):
+    for pattern in ("exactstream-index", "exactstream-backup", "tables/*/backup-*", *patterns):
+        for path in Path("index").glob(pattern):
+            path.write_bytes(b"damaged")
+
+
+@pytest.mark.parametrize("new_keys", [range(300, 400), ()])
+def test_recovery_of_a_damaged_index_keeps_the_deleted_files(new_keys):
+    run_build(detach=True)
+    write_file("c", range(200, 300))
+    run_build()
+    for name in "ac":
+        Path(f"data/{name}.jsonl").unlink()
+    damage_objects()
+    if new_keys:
+        write_file("d", new_keys)
+    assert run_build(allow_damaged_index=True).is_detached
+    assert read_keys() == [*range(300), *new_keys]
+
+
+@pytest.mark.parametrize("pattern", ["tables/*/root", "tables/*/files"])
+def test_unrecoverable_index_drops_no_file_without_a_confirmation(pattern):
+    run_build(detach=True)
+    Path("data/a.jsonl").unlink()
+    damage_objects(pattern)
+    with pytest.raises(DataError, match=r"would drop 1 .*\['a\.jsonl'\].*damaged root"):
+        run_build(allow_damaged_index=True)
+    write_file("a", range(100))
+    assert run_build(allow_damaged_index=True).is_detached
     assert read_keys() == list(range(200))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recovered root is not detached")
-def test_recovery_of_a_damaged_index_keeps_the_deleted_files():
-    run_build(detach=True)
-    shutil.rmtree("data")
-    for pattern in ("exactstream-index", "exactstream-backup", "tables/*/backup-*"):
-        (path,) = Path("index").glob(pattern)
-        path.write_bytes(b"damaged")
+def test_damaged_copy_of_an_earlier_build_is_not_detached():
+    fingerprint = run_build(always_copy=True).fingerprint
+    (path,) = Path("index").glob("copies/*/0")
     write_file("c", range(200, 300))
-    run_build(allow_damaged_index=True)
-    assert read_keys() == list(range(300))
+    run_build(always_copy=True)
+    path.write_bytes(path.read_bytes()[:-9] + bytes(9))
+    with pytest.raises(DataError, match=r"Keep the originals.*only earlier builds"):
+        run_build(always_copy=True, detach=True)
+    shutil.rmtree(f"index/tables/{fingerprint}")
+    assert run_build(always_copy=True, detach=True).is_detached

@@ -179,17 +179,20 @@ def test_rollback_skips_added_rows_and_keeps_their_build():
     assert sorted(keys + skipped_keys) == list(range(200))
 
 
-@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="the latest build is checked")
-def test_added_source_resumes_after_a_build_without_its_files():
+@pytest.mark.parametrize("options", [{}, {"transform": transform_row}])
+def test_added_source_resumes_after_a_build_without_its_files(options):
     write_file("a", range(100))
     first = run_build()
-    keys = read_keys("index", 1)
+    keys = read_keys("index", 1, **options)
     write_file("b", range(100, 200))
     run_build()
     sources = {"default": Source("index"), "new": Source("index", added_after=first)}
-    keys += read_keys(sources, 1)
+    keys += read_keys(sources, 1, **options)
     run_build(exclude="b.jsonl")
-    assert sorted(keys + read_keys(sources)) == list(range(200))
+    assert sorted(keys + read_keys(sources, **options)) == list(range(200))
+    for location in ("other-job", None):
+        with pytest.raises(ConfigurationError, match="select none of the rows"):
+            read_keys(sources["new"], location=location, **options)
 
 
 def test_paused_added_source_shares_no_row_with_a_new_source():
@@ -206,3 +209,25 @@ def test_paused_added_source_shares_no_row_with_a_new_source():
     with suppress(ConfigurationError):
         keys += read_keys(sources)
     assert len(keys) == len(set(keys))
+
+
+def test_consume_and_verify_follow_a_job_that_grows(capsys):
+    def consume_rows(*arguments):
+        options = ["--global-batch-size=8", "--checkpoint-location=job", "--log-directory=logs"]
+        assert main(["consume", *arguments, *options]) == 0
+
+    write_file("b", range(100))
+    first = run_build()
+    consume_rows("--source", "old", "index", "1")
+    write_file("a", range(100, 150))
+    write_file("b", [*range(100), *range(150, 170)])
+    run_build()
+    sources = [text for name in ("old", "new") for text in ("--source", name, "index", "1")]
+    consume_rows(*sources, "--source-added-after", "new", first)
+    command = ["verify", "logs", "--source", "old", "data", "--source", "new", "data"]
+    assert main(command) == 2
+    assert main(command := [*command, "--checkpoint-location=job"]) == 0
+    output = capsys.readouterr().out
+    assert "'old': 100 of 100 good" in output and "'new': 70 of 70 good" in output
+    write_file("c", [170])
+    assert main(command) == 1

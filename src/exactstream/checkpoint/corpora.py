@@ -63,7 +63,7 @@ class CorpusFiles(NamedTuple):
         check_equal_files: Takes the pinned settings, the job's exclusions, and those with which the
             source has run. Raises `ConfigurationError` if it has a copy of a file with a new one.
         check_added_rows: Takes the settings of a new source with `added_after`, and those of all
-            sources. Raises `ConfigurationError` if another one of its location has its rows.
+            sources. Raises `ConfigurationError` if it has no rows, or another one has them.
         report_later_build: Takes the pinned settings, and logs how to add the latest build's rows.
         read_row_ids: See `ReadRowIds`.
     """

@@ -37,6 +37,7 @@ class IndexState(Struct, frozen=True):
         tombstone_checksum: Identifies the list of all erased rows, if there are any.
         erased_paths: The erased files that had no ID, because no build had finished their scan.
         takedown: The one that has started and not ended.
+        is_detached: `Root.is_detached` of the latest build.
     """
 
     generation: int = 0
@@ -47,6 +48,7 @@ class IndexState(Struct, frozen=True):
     tombstone_checksum: str = ""
     erased_paths: tuple[str, ...] = ()
     takedown: Takedown | None = None
+    is_detached: bool = False
 
     def has_replaced(self, root: Root, location: str) -> bool:
         """Return whether `root` is outdated, or an earlier release wrote it past the log.

@@ -32,7 +32,8 @@ def _compute_open_bytes(
     if packing:
         item_bytes = float(_TOKEN_BYTES * packing.sequence_length)
     else:
-        item_bytes = _compute_mean([s.decoded_byte_count / s.row_count for s in sources], sources)
+        row_bytes = [s.decoded_byte_count / max(1, s.row_count) for s in sources]
+        item_bytes = _compute_mean(row_bytes, sources)
     lowest, highest = _OPEN_BYTE_COUNTS
     item_count = min(_OPEN_STEP_COUNT * batch_size, _OPEN_ITEM_COUNT)
     return max(lowest, min(highest, item_count * item_bytes))

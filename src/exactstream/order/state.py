@@ -70,7 +70,7 @@ class SourceSettings(Struct, frozen=True):
     @property
     def block_bytes(self) -> float:
         """The mean decoded size of a block."""
-        return max(1, self.decoded_byte_count / self.block_count)
+        return max(1, self.decoded_byte_count / max(1, self.block_count))
 
     @property
     def is_used(self) -> bool:

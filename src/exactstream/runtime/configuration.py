@@ -168,12 +168,8 @@ def _set_subset(source: Source, index: Index, file_tables: list[bytes | None]) -
     index.set_subset(
         check_subset(source.subset), convert_text(source.added_after or ""), *file_tables
     )
-    if source.added_after and not index.selection.rows.row_count:
-        raise ConfigurationError(
-            f"added_after={source.added_after!r} and subset={source.subset} select none of the "
-            f"rows of the latest build in {index.location}; index the new files first"
-        )
-    if not index.selection.rows.row_count:
+    # A checkpoint can keep such a source on an earlier build, so `check_added_rows` decides.
+    if not (index.selection.rows.row_count or source.added_after):
         raise ConfigurationError(
             f"subset={source.subset} selects none of the {index.row_count} rows of the index at "
             f"{index.location}; use a wider range"

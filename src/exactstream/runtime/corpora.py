@@ -104,6 +104,11 @@ class _Corpus:
 
     def check_added_rows(self, source: SourceSettings, sources: Sequence[SourceSettings]) -> None:
         location = self._latest_indexes[source.name].location
+        if not source.row_count:
+            raise ConfigurationError(
+                f"added_after={source.added_after!r} and subset={source.subset} select none of the "
+                f"rows of the latest build in {location}; index the new files first"
+            )
         names = {name for name, index in self._latest_indexes.items() if index.location == location}
         others = (s for s in sources if s.name in names and s.name != source.name and s.is_used)
         for other in () if source.allow_repeated_rows else others:
@@ -224,7 +229,11 @@ class _Corpus:
                     source.name,
                 )
         rows = self._get_build(source).selection.rows
-        if source.is_used and rows.is_subset(RowRanges.decode(result.row_ranges)):
+        if (
+            source.is_used
+            and rows.row_count
+            and rows.is_subset(RowRanges.decode(result.row_ranges))
+        ):
             raise ConfigurationError(
                 "excluded_paths and excluded_row_ids leave no row; omit the source from the "
                 "mixture, or give it weight=0. Exclusions apply to all sources of a job"

@@ -37,6 +37,7 @@ class LoggedSource(msgspec.Struct, frozen=True):
     excluded_row_ids: tuple[int, ...] = ()
     list_location: str | None = None  # Of a compiled list of excluded row IDs.
     list_checksum: str | None = None
+    added_after: str | None = None
 
     def get_weight(self, step: int) -> float:
         return [self.weight, *(w for first, w in self.weight_changes if first <= step)][-1]

@@ -22,6 +22,7 @@ from exactstream.index.building.detached import (
     check_dropped_files,
     check_read_back,
     check_repeated_files,
+    list_published_groups,
     plan_read_back_tasks,
 )
 from exactstream.index.building.group_builder import GroupBuilder, count_bytes
@@ -312,7 +313,7 @@ class RankBuilder:
             build = plan.previous_build and plan.previous_build.find_build(store.location)
             check_dropped_files(build, files, plan.confirmation_key)
             table = self._create_file_table(previous_files, files, summaries)
-            check_repeated_files(plan.files, table.files, summaries, previous_files)
+            check_repeated_files(plan, table, summaries, previous_files, store)
             check = BuildCheck(plan, previous_files, table, summaries, store, options)
             check.check_takedowns(has_copy)
 
@@ -332,7 +333,7 @@ class RankBuilder:
                 self._send_work("groups", groups)
                 self._wait_for_tasks(self._copy_groups(groups))
                 if plan.is_detached:
-                    self._read_back_copy(layout, table, groups)
+                    self._read_back_copy(layout, groups)
             else:
                 self._upload_withheld_sidecars(table, summaries)
             publish_index(plan, table, summaries, layout, self._lookup_hash, store, check_build)
@@ -344,18 +345,18 @@ class RankBuilder:
             raise
         check.inherit_takedowns()  # No record of `previous_index` stops this publication.
 
-    def _read_back_copy(
-        self, copy: CopyLayout, table: FileTable, new_groups: Sequence[GroupInput]
-    ) -> None:
+    def _read_back_copy(self, copy: CopyLayout, new_groups: Sequence[GroupInput]) -> None:
         """Check the groups that no detached build has checked."""
         plan, store = self.plan, self.index_store
         build = plan.previous_build and plan.previous_build.find_build(store.location)
-        is_checked = build and build.root.is_detached
-        keys = {g.key for g in ([g.group for g in new_groups] if is_checked else copy.groups)}
-        tasks = plan_read_back_tasks(copy, table.files, keys, plan.key)
+        manifests = [GroupManifest(group.group, group.files) for group in new_groups]
+        with distributed.share_data_errors(plan, store, self.world_size):
+            if build and build.root.row_count and not build.root.is_detached:
+                manifests += list_published_groups(store, self.inputs.storage_options)
+        tasks = plan_read_back_tasks({m.group.key: m for m in manifests}.values(), plan.key)
         self._distribute_tasks("reads", tasks)
         with distributed.share_data_errors(plan, store, self.world_size):
-            check_read_back(tasks, store)
+            check_read_back(tasks, copy, store)
 
     def _create_file_table(
         self, previous: PreviousFiles, files: list[IndexedFile], summaries: Sequence[ScannedFile]

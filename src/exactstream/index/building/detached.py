@@ -5,9 +5,11 @@ journal/growing-a-corpus.md.
 """
 
 import logging
-from collections.abc import Collection, Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
+from itertools import permutations
 from typing import NamedTuple
 
 import numpy as np
@@ -15,6 +17,7 @@ from msgspec.structs import replace
 
 from exactstream.errors import ConfigurationError, DataError
 from exactstream.index import layout, pages
+from exactstream.index.building.build_plan import BuildPlan
 from exactstream.index.building.listing import DataFile
 from exactstream.index.building.scan import (
     SCAN_DIRECTORY,
@@ -23,18 +26,22 @@ from exactstream.index.building.scan import (
     compute_key,
     iterate_task_results,
 )
-from exactstream.index.file_table import IndexedFile, ScanOptions
+from exactstream.index.file_table import FileTable, IndexedFile, ScanOptions
 from exactstream.index.history.file_identity import PreviousFiles
+from exactstream.index.history.matched_rows import decode_matched_rows, read_match_object
 from exactstream.index.history.previous_build import PreviousBuild
 from exactstream.index.history.recovery import open_builds
+from exactstream.index.keys.value_keys import MAX_DUPLICATE_COUNT
 from exactstream.index.shuffled import blocks
-from exactstream.index.shuffled.objects import BLOCK_TABLE_SUFFIX, unpack_block_table
+from exactstream.index.shuffled.objects import BLOCK_TABLE_SUFFIX, GroupManifest, unpack_block_table
+from exactstream.index.shuffled.repair import load_group_manifests
 from exactstream.index.shuffled.tombstones import GroupObjects
 from exactstream.order.shuffle import group_indices
 from exactstream.storage import StorageOptions, Store, open_object
 
 logger = logging.getLogger(__name__)
 
+_INDEX_BITS = 40  # Of a row's index in its file.
 _NEW_LOCATION_REMEDY = "restore all originals, or build into another location"
 
 
@@ -42,7 +49,7 @@ def add_deleted_files(
     build: PreviousBuild | None, files: list[DataFile], ignored_paths: Collection[str]
 ) -> list[DataFile]:
     """Return `files` with those of a detached `build` that the data location no longer has."""
-    if not (build and build.root.is_detached):
+    if not (build and build.root.is_detached and build.root.copy):
         return files
     paths = {*ignored_paths, *(file.path for file in files)}
     deleted_files = [
@@ -98,23 +105,72 @@ def check_deleted_files(
 
 
 def check_repeated_files(
-    sources: Sequence[DataFile],
-    files: Sequence[IndexedFile],
+    plan: BuildPlan,
+    table: FileTable,
     summaries: Sequence[ScannedFile],
     previous: PreviousFiles,
+    store: Store,
 ) -> None:
-    """Raise `DataError` for a deleted original that was only renamed, converted or resharded."""
-    digests = {f.digest for s, f in zip(sources, files, strict=True) if s.is_deleted}
-    had_edits = any(file.is_edited for file in previous.files)
-    for file, summary in zip(files, summaries, strict=True):
-        if digests and file.file_id not in previous.files_by_id:
-            original = previous.find_original(file, summary.prefix_digests)
-            if original.digest in digests if original else file.is_edited and not had_edits:
-                raise DataError(
-                    f"{file.path!r} repeats rows of {repr(original.path) if original else 'files'} "
-                    "that this detached index keeps without the originals. Leave it out with "
-                    f"exclude (--exclude), {_NEW_LOCATION_REMEDY}"
-                )
+    """Raise `DataError` for deleted originals that were only renamed, converted or resharded.
+
+    New documents can equal earlier ones too, so the caller can confirm the files.
+    """
+    deleted_files = [f for s, f in zip(plan.files, table.files, strict=True) if s.is_deleted]
+    if not deleted_files:
+        return
+    origins: dict[str, str] = {}  # By a file's path, that of a deleted file whose rows it has.
+    if not table.options.key_columns:  # The build has refused repeated keys.
+        origins |= _iterate_resharded_files(table, deleted_files, previous, store)
+    digests = {file.digest for file in deleted_files}
+    for file, summary in zip(table.files, summaries, strict=True):
+        original = previous.find_original(file, summary.prefix_digests)
+        if original and original.digest in digests and file.file_id not in previous.files_by_id:
+            origins[file.path] = original.path
+    key = compute_key("repeated", [f.digest for f in table.files if f.path in origins])[:16]
+    if origins and plan.confirmation_key != key:
+        path = min(origins)
+        raise DataError(
+            f"{path!r} repeats rows of {origins[path]!r}, which this detached index keeps without "
+            f"its original. Leave {len(origins)} such file(s) out with exclude (--exclude): "
+            f"{sorted(origins)[:10]}; {_NEW_LOCATION_REMEDY}. To have those rows twice, build with "
+            f"confirm_deletions (--confirm-deletions={key})"
+        )
+
+
+def _iterate_resharded_files(
+    table: FileTable, deleted_files: Sequence[IndexedFile], previous: PreviousFiles, store: Store
+) -> Iterator[tuple[str, str]]:
+    """Yield the paths of a file and of a deleted one, if most rows of either match across them.
+
+    The rows may lie in any number of files on the other side.
+    """
+    files, deleted_ids = {f.file_id: f for f in table.files}, {f.file_id for f in deleted_files}
+    counts, partner_ids = Counter[int](), defaultdict[int, set[int]](set)
+    for object_hash in table.match_hashes[len(previous.match_hashes) :]:
+        rows = decode_matched_rows([read_match_object(store, object_hash)])
+        file_ids, numbers = np.unique(rows["file_id"], return_inverse=True)
+        ids, labels = file_ids.tolist(), np.unique(rows["label"], return_inverse=True)[1]
+        first_new_indices = [
+            previous.latest_row_counts.get(i, 0) if i in files else -1 for i in ids
+        ]
+        first_indices = np.array(first_new_indices)[numbers]
+        is_new = (first_indices >= 0) & (rows["index"] >= first_indices)
+        is_deleted = np.array([i in deleted_ids for i in ids])[numbers]
+        is_rare = (np.bincount(labels, ~is_new) <= MAX_DUPLICATE_COUNT)[labels]
+        for is_own, is_other in permutations([is_new, is_deleted]):
+            partners = np.full(len(rows), -1)  # By label, the number of one file on the other side.
+            partners[labels[is_other]] = numbers[is_other]
+            mask = is_own & is_rare & (partners[labels] >= 0)
+            matched = np.unique(numbers[mask] << _INDEX_BITS | rows["index"][mask]) >> _INDEX_BITS
+            counts.update(dict(zip(ids, np.bincount(matched).tolist(), strict=False)))
+            for pair in np.unique(numbers[mask] * len(ids) + partners[labels[mask]]).tolist():
+                partner_ids[ids[pair // len(ids)]].add(ids[pair % len(ids)])
+    for file_id, partners_of_file in partner_ids.items():
+        file, paths = files[file_id], sorted(files[i].path for i in partners_of_file)
+        if file_id in deleted_ids and 2 * counts[file_id] > file.row_count:
+            yield from ((path, file.path) for path in paths)
+        elif file_id not in deleted_ids and 2 * counts[file_id] > previous.count_new_rows(file):
+            yield file.path, paths[0]
 
 
 def check_dropped_files(
@@ -131,10 +187,13 @@ def check_dropped_files(
     dropped_files = [f for f in build.table.files if f.row_count and f.file_id not in file_ids]
     key = compute_key("dropped", [file.file_id for file in dropped_files])[:16]
     if dropped_files and confirmation_key != key:
+        remedy = "give new rows new paths, and select those files or delete them"
+        if not build.root.copy:
+            remedy = "restore the index's damaged root and file table, or the originals"
         raise DataError(
             f"this build would drop {len(dropped_files)} replaced or unselected file(s) of the "
             f"detached index at {build.location}, such as {[f.path for f in dropped_files[:10]]}. "
-            "To keep their rows, give new rows new paths, and select those files or delete them. "
+            f"To keep their rows, {remedy}. "
             f"To drop them, build with confirm_deletions (--confirm-deletions={key})"
         )
 
@@ -193,24 +252,36 @@ class ReadBackTask(NamedTuple):
         return bool(offset == stop_offset)
 
 
-def plan_read_back_tasks(
-    copy: layout.CopyLayout, files: Sequence[IndexedFile], keys: Collection[str], plan_key: str
-) -> list[ReadBackTask]:
-    """Return the tasks for the groups with `keys`."""
-    parts = group_indices(layout.unpack_integers(copy.file_groups))
+def plan_read_back_tasks(manifests: Iterable[GroupManifest], plan_key: str) -> list[ReadBackTask]:
     return [
-        ReadBackTask(group, number, members, plan_key)
-        for group, indices in zip(copy.groups, parts, strict=True)
-        if group.key in keys and (members := [files[index] for index in indices])
+        ReadBackTask(group, number, files, plan_key)
+        for group, files in manifests
         for number in range(group.object_count)
     ]
 
 
-def check_read_back(tasks: Sequence[ReadBackTask], store: Store) -> None:
-    """Raise `DataError` for damaged objects, and have the next build copy them again."""
-    if names := list(iterate_task_results(tasks, store, list[str])):
-        store.delete_objects([*(n + BLOCK_TABLE_SUFFIX for n in names), *(t.name for t in tasks)])
-        raise DataError(
-            f"{len(names)} object(s) of the copy in {store.location} are damaged, such as "
-            f"{names[0]}. Keep the originals, and run this build again to replace those objects"
+def list_published_groups(store: Store, options: StorageOptions | None) -> list[GroupManifest]:
+    """Return those of all builds, since a job can continue on any of them."""
+    with open_builds(store, options) as builds:
+        readers = filter(None, (build.copy_reader for build in builds))
+        keys = {group.key for reader in readers for group in reader.groups}
+    return [entry for entry in load_group_manifests(store, options) if entry.group.key in keys]
+
+
+def check_read_back(tasks: Sequence[ReadBackTask], copy: layout.CopyLayout, store: Store) -> None:
+    """Raise `DataError` for damaged objects. The next build copies those of `copy` again."""
+    if not (names := list(iterate_task_results(tasks, store, list[str]))):
+        return
+    keys = {group.key for group in copy.groups}
+    own_names = [name for name in names if name.split("/")[1] in keys]
+    store.delete_objects([*(n + BLOCK_TABLE_SUFFIX for n in own_names), *(t.name for t in tasks)])
+    remedy = "run this build again to replace those objects"
+    if not own_names:
+        remedy = (
+            "restore those objects, which only earlier builds have. If no job reads such a build, "
+            "you can instead delete its directory under tables/"
         )
+    raise DataError(
+        f"{len(names)} object(s) of the copy in {store.location} are damaged, such as "
+        f"{(own_names or names)[0]}. Keep the originals, and {remedy}"
+    )

@@ -125,7 +125,9 @@ def _append_publication(
         name, data = create_backup(generation + 1)
         store.write_object(name, data)
         state = add_tombstones(store, state, {})  # Those of an earlier release.
-        state = replace(state, fingerprints=tuple(sorted(fingerprints)))
+        state = replace(
+            state, fingerprints=tuple(sorted(fingerprints)), is_detached=root.is_detached
+        )
         if log.append_state(
             replace(state, generation=root.generation, backup_name=name, plan_key=plan.key)
         ):

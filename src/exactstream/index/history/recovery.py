@@ -111,7 +111,8 @@ def recover_build(store: Store, allow_damaged_index: bool) -> tuple[layout.Root,
     """Return the latest build in `store`, from its backup if necessary.
 
     If both are damaged, `allow_damaged_index` gives an empty root, and the files that any intact
-    object describes.
+    object describes. A detached index, whose copy may be the only one of its rows, first tries
+    the objects that it has for resumed jobs.
 
     Raises:
         ConfigurationError: `store` has never held an index.
@@ -124,10 +125,16 @@ def recover_build(store: Store, allow_damaged_index: bool) -> tuple[layout.Root,
     except DataError:
         if not allow_damaged_index:
             raise
+    for fingerprint in _list_fingerprints(store) if state.is_detached else ():
+        with suppress(FileNotFoundError, DataError):
+            if (root := _read_build_root(store, fingerprint)).generation == state.generation:
+                return root, read_file_table(store, fingerprint)
     # Appending keeps a file's ID, so its longest entry is the latest.
     entries = sorted(iterate_intact_files(store), key=attrgetter("row_count"))
     files = list({file.file_id: file for file in entries if file.digest}.values())
-    root = layout.Root("", "", store.location, "", compute_key(files))
+    root = layout.Root(
+        "", "", store.location, "", compute_key(files), is_detached=state.is_detached
+    )
     table = FileTable(ScanOptions(0, 0, always_copy=False), files[::-1], "", [_UNKNOWN_FILE])
     # The moves are lost too, so any file's rows may be in any edited file.
     if edited_ids := tuple(file.file_id for file in files if file.is_edited or file.may_be_edited):
@@ -179,10 +186,14 @@ def open_builds(store: Store, options: StorageOptions | None) -> Iterator[list[I
         yield sorted(index.list_builds(), key=lambda build: build is not index)
 
 
+def _read_build_root(store: Store, fingerprint: str) -> layout.Root:
+    name = layout.get_replaced_root_name(fingerprint)
+    return layout.decode_object(store.read_object(name), layout.Root, name)
+
+
 def _restore_replaced_build(store: Store, fingerprint: str) -> None:
     try:
-        name = layout.get_replaced_root_name(fingerprint)
-        layout.decode_object(store.read_object(name), layout.Root, name)
+        _read_build_root(store, fingerprint)
         read_encoded_file_table(store, fingerprint)
     except (FileNotFoundError, DataError) as error:
         prefix = layout.get_build_backup_prefix(fingerprint)

@@ -46,6 +46,8 @@ class DataFiles:
         subset_parts: By path, the `IndexedFile.subset_parts` that an earlier build passed on.
         inherited_values: Likewise.
         copied_columns: Those of the index's shuffled copy, which a run without `columns` receives.
+        build_row_counts: By path, all rows of the source's build, if a later one has added others.
+        earlier_row_counts: By path, the first rows of each file, which `added_after` omits.
     """
 
     location: Location
@@ -59,6 +61,8 @@ class DataFiles:
     inherited_values: Mapping[str, bytes] = field(default_factory=dict, compare=False)
     excluded_paths: Collection[str] = ()
     copied_columns: tuple[str, ...] | None = field(default=None, compare=False)
+    build_row_counts: Mapping[str, int] | None = None
+    earlier_row_counts: Mapping[str, int] = field(default_factory=dict, compare=False)
 
     def add_indexed_files(self, files: Collection[IndexedFile]) -> "DataFiles":
         """Return this description with the facts that only the index has."""
@@ -116,11 +120,15 @@ def read_expected_rows(
     with closing(open_store(data.location, data.storage_options)) as store:
         names = source.columns or data.copied_columns
         files = list_data_files(store, data.pattern, data.exclusions, data.token_files, names)
+    if (limits := data.build_row_counts) is not None:
+        files = [file for file in files if file.name in limits]
+        data = replace(data, row_limits=limits, build_row_counts=None)
     counts = data.indexed_row_counts
     data = replace(
         data,
         subset_parts={},
         inherited_values={},
+        earlier_row_counts={},
         indexed_row_counts={p: counts[p] for p in data.excluded_paths if p in counts},
     )
     for path in set(data.excluded_paths).difference(file.name for file in files):

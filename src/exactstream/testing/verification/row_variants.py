@@ -15,11 +15,11 @@ from exactstream.checkpoint.names import get_file_table_name
 from exactstream.errors import ConfigurationError
 from exactstream.index import IndexedFile
 from exactstream.index.deletion.row_id_lists import find_listed_rows
-from exactstream.index.file_table import decode_file_table
+from exactstream.index.file_table import FileTable, decode_file_table
 from exactstream.index.subsets import select_subset
 from exactstream.order.row_ranges import RowRanges
-from exactstream.order.state import WHOLE_SUBSET
-from exactstream.storage import Location, StorageOptions, open_store
+from exactstream.order.state import WHOLE_SUBSET, SourceSettings
+from exactstream.storage import Location, StorageOptions, Store, open_store
 from exactstream.testing.events import LoggedSettings, LoggedSource
 from exactstream.testing.verification.expected_rows import (
     EXCLUDED_ROW,
@@ -112,7 +112,7 @@ class RowVariants:
         exclusions: LoggedExclusions,
     ) -> ExpectedRows:
         rows, data = self._read_rows_once(settings), self._data[settings.sources[0].name]
-        if subset == WHOLE_SUBSET and not any(exclusions):
+        if subset == WHOLE_SUBSET and not any(exclusions) and not data.earlier_row_counts:
             return rows
         offsets, paths = rows.file_offsets, data.convert_paths(exclusions.paths)
         is_excluded = np.array([path in paths for path in rows.paths], bool)
@@ -135,7 +135,10 @@ class RowVariants:
             for path, n in zip(rows.paths, counts, strict=True)
         ]
         excluded_rows = RowRanges.from_union([excluded_files, RowRanges(row_ids, row_ids + 1)])
-        selection = _Selection(select_subset(files, subset), excluded_rows, lists)
+        earlier_counts = np.array([data.earlier_row_counts.get(path, 0) for path in rows.paths])
+        earlier_rows = RowRanges(offsets[:-1], offsets[:-1] + earlier_counts)
+        subset_rows = select_subset(files, subset).subtract_rows(earlier_rows)
+        selection = _Selection(subset_rows, excluded_rows, lists)
         workspace, row_count = self._workspace, len(rows.results)
         tables = workspace.map_tasks(
             partial(_store_selection, rows, selection, data.storage_options, workspace.directory),
@@ -178,19 +181,57 @@ def read_indexed_files(
     """
     indexed_files: dict[str, dict[str, IndexedFile]] = {}
     with closing(open_store(checkpoint_location, options)) as store:
-        if (last := read_last_record(store)) and last.latest:
-            for source in read_manifest(store, last.latest).state.phase.sources:
-                name = get_file_table_name(source.settings.fingerprint)
-                table = decode_file_table(store.read_object(name), name)
-                if table.value_hash and source.settings.subset != WHOLE_SUBSET:
-                    if (files := data.get(source.settings.name)) and not files.inherited_values:
-                        raise ConfigurationError(
-                            f"only the index of source {source.settings.name!r} has the subset "
-                            "values of its copied rows; pass its location as --index"
-                        )
-                    continue
-                indexed_files[source.settings.name] = {file.path: file for file in table.files}
+        for source in _read_latest_sources(store):
+            table = _read_table(store, source.fingerprint)
+            if table.value_hash and source.subset != WHOLE_SUBSET:
+                if (files := data.get(source.name)) and not files.inherited_values:
+                    raise ConfigurationError(
+                        f"only the index of source {source.name!r} has the subset values of its "
+                        "copied rows; pass its location as --index"
+                    )
+                continue
+            indexed_files[source.name] = {file.path: file for file in table.files}
     return indexed_files
+
+
+def add_build_rows(
+    checkpoint_location: Location, options: StorageOptions | None, data: Mapping[str, DataFiles]
+) -> dict[str, DataFiles]:
+    """Limit each source of the latest checkpoint to its side of a build that `added_after` names.
+
+    Raises:
+        ConfigurationError: No source of that checkpoint has `added_after`, or reads such a build.
+    """
+    with closing(open_store(checkpoint_location, options)) as store:
+        sources, result = _read_latest_sources(store), dict(data)
+        fingerprints = {source.added_after for source in sources} - {""}
+        if not fingerprints or not fingerprints <= {source.fingerprint for source in sources}:
+            raise ConfigurationError(
+                "a source with added_after can be verified only if the latest checkpoint has it, "
+                "and also a source on the build that it names"
+            )
+        for source in (source for source in sources if source.name in data):
+            files, entry = _read_table(store, source.fingerprint).files, data[source.name]
+            if source.fingerprint in fingerprints:
+                entry = replace(entry, build_row_counts={f.path: f.row_count for f in files})
+            if source.added_after:
+                counts = {
+                    f.file_id: f.row_count for f in _read_table(store, source.added_after).files
+                }
+                earlier_counts = {file.path: counts.get(file.file_id, 0) for file in files}
+                entry = replace(entry, earlier_row_counts=earlier_counts)
+            result[source.name] = entry
+    return result
+
+
+def _read_latest_sources(store: Store) -> list[SourceSettings]:
+    if (last := read_last_record(store)) and last.latest:
+        return [source.settings for source in read_manifest(store, last.latest).state.phase.sources]
+    return []
+
+
+def _read_table(store: Store, fingerprint: str) -> FileTable:
+    return decode_file_table(store.read_object(name := get_file_table_name(fingerprint)), name)
 
 
 def _merge_exclusions(run: LoggedRun, name: str, data: Mapping[str, DataFiles]) -> LoggedExclusions:

@@ -165,7 +165,9 @@ class LoggedRun:
         settings = self.settings
         return (
             (settings.sequence_length, settings.transform_version, settings.shuffle),
-            frozenset((s.name, s.columns, s.subset, s.filter) for s in settings.sources),
+            frozenset(
+                (s.name, s.columns, s.subset, s.added_after, s.filter) for s in settings.sources
+            ),
             frozenset(self.exclusions.items()),
         )
 

@@ -40,7 +40,11 @@ from exactstream.testing.verification.report import (
     create_violations,
 )
 from exactstream.testing.verification.row_checks import check_lineage
-from exactstream.testing.verification.row_variants import RowVariants, read_indexed_files
+from exactstream.testing.verification.row_variants import (
+    RowVariants,
+    add_build_rows,
+    read_indexed_files,
+)
 from exactstream.testing.verification.run_history import group_runs
 from exactstream.testing.verification.runs import LoggedRun
 from exactstream.testing.verification.step_checks import check_run
@@ -173,6 +177,10 @@ def _read_sources(
             name: files.add_indexed_files(indexed[name].values()) if name in indexed else files
             for name, files in data.items()
         }
+    if any(source.added_after for run in runs for source in run.settings.sources):
+        if options.checkpoint_location is None:
+            raise ConfigurationError("a source with added_after needs --checkpoint-location")
+        data = add_build_rows(options.checkpoint_location, options.storage_options, data)
     return RowVariants(runs, data, function_names, workspace, options.bad_row_errors)
 
 
