@@ -8,6 +8,7 @@ from exactstream import Loader
 from exactstream.coordination.step_log_writer import StepLogWriter
 from exactstream.runtime import launch
 from tests.support.fault_proxy import run_fault_proxy
+from tests.support.hub_server import run_hub_server
 from tests.support.minio import run_minio_server
 
 CLOUD_PREFIXES = ("AWS_", "GOOGLE_", "AZURE_")
@@ -105,3 +106,11 @@ def is_copy_shuffled(request, monkeypatch):
         monkeypatch.setattr("exactstream.index.build.is_copy_certain", lambda *_: False)
         monkeypatch.setattr("exactstream.index.building.builder.needs_copy", lambda *_: False)
     return request.param
+
+
+@pytest.fixture
+def hub(monkeypatch):
+    """The server of all hf:// locations."""
+    with run_hub_server() as (server, variables):
+        set_environment(monkeypatch, variables)
+        yield server

@@ -18,6 +18,7 @@ _LAZY_MODULES = {
     "checkpoint.fork": ("fork_checkpoint",),
     "checkpoint.history": ("iterate_bad_rows", "list_checkpoints", "roll_back_to_checkpoint"),
     "checkpoint.records": ("Checkpoint",),
+    "formats.csv_options": ("CsvOptions",),
     "formats.token_options": ("TokenFileOptions",),
     "index.build": ("build_index",),
     "index.deletion.exclusions": ("compile_excluded_row_ids",),
@@ -52,6 +53,7 @@ if TYPE_CHECKING:
         roll_back_to_checkpoint,
     )
     from exactstream.checkpoint.records import Checkpoint
+    from exactstream.formats.csv_options import CsvOptions
     from exactstream.formats.token_options import TokenFileOptions
     from exactstream.index.build import build_index
     from exactstream.index.deletion.exclusions import compile_excluded_row_ids
@@ -93,6 +95,7 @@ __all__ = [
     "Batch",
     "Checkpoint",
     "CheckpointError",
+    "CsvOptions",
     "ElasticBatchSize",
     "ExactStreamError",
     "Loader",

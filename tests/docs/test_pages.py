@@ -120,6 +120,7 @@ def test_error_tables_quote_existing_messages():
 @pytest.mark.parametrize(
     "class_name",
     [
+        "CsvOptions",
         "Loader",
         "LoaderOptions",
         "PrefetchOptions",

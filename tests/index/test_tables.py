@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import sys
+from datetime import date
 from pathlib import Path
 
 import pyarrow as pa
@@ -16,9 +17,10 @@ from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.typedef import Record
 from pyiceberg.types import StringType
 
-from exactstream import build_index
+from exactstream import Loader, build_index
 from exactstream.errors import ConfigurationError, DataError
 from tests.index.layouts import Corpus, create_rows, create_uuid
+from tests.index.test_csv import read_rows
 from tests.index.test_layouts import read_ids
 from tests.index.test_remote import upload_files
 from tests.support.jsonl_files import encode_rows
@@ -295,3 +297,65 @@ def test_other_table_needs_an_export_or_a_file_list(table_format, path, marker):
             with pytest.raises(ConfigurationError, match=rf"a {table_format} table.*Export"):
                 index_ids(location, pattern=pattern)
     assert index_ids(paths=[path]) == corpus.expected_ids
+
+
+PARTITIONED_ROWS = [
+    {
+        "id": i,
+        "text": f"row {i}",
+        "lang": [None, "a b/=", "de"][i % 3],
+        "day": date(2026, 1, 1 + i % 2),
+    }
+    for i in range(12)
+]
+
+
+def read_sorted_rows(index_location="index", **options):
+    return sorted(read_rows(index_location, **options), key=lambda row: row["id"])
+
+
+def write_partitioned_table(rows=PARTITIONED_ROWS, mode="error"):
+    write_deltalake("table", pa.Table.from_pylist(rows), partition_by=["lang", "day"], mode=mode)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{}, {"always_copy": True}, {"columns": ["id", "day", "lang"], "key_columns": ["lang", "id"]}],
+)
+def test_delta_rows_have_their_partition_columns(options):
+    rows = [row for row in PARTITIONED_ROWS if row["lang"] or "key_columns" not in options]
+    write_partitioned_table(rows)
+    build_index("table", "index", process_count=1, **options)
+    names = options.get("columns", rows[0])
+    assert read_sorted_rows() == [{name: row[name] for name in names} for row in rows]
+    with Loader("index", global_batch_size=2, columns=["day"]) as loader:
+        days = sorted(row["day"] for batch in loader for row in batch.rows)
+    assert days == sorted(row["day"] for row in rows)
+    build_index("table/lang=de", "partition-index", process_count=1)
+    assert read_sorted_rows("partition-index") == [row for row in rows if row["lang"] == "de"]
+
+
+def test_rebuild_keeps_rows_without_partition_columns(caplog):
+    write_partitioned_table(PARTITIONED_ROWS[:6])
+    # Like release 0.2, `paths` gives no partition values.
+    paths = [str(path.relative_to("table")) for path in Path("table").glob("lang*/*/*.parquet")]
+    build_index("table", "index", paths=paths, process_count=1)
+    write_partitioned_table(PARTITIONED_ROWS[6:], "append")
+    for location, options in [("index", {}), ("other", {"previous_index": "index"})]:
+        caplog.clear()
+        build_index("table", location, process_count=1, **options)
+        assert read_sorted_rows(location) == [{"id": i, "text": f"row {i}"} for i in range(12)]
+        assert "the rows lack the table's partition columns" in caplog.text
+
+
+def test_iceberg_file_without_its_partition_column(catalog):
+    rows = pa.Table.from_pylist(PARTITIONED_ROWS)
+    table = catalog.create_table("test.table", rows.schema, f"file://{Path('table').absolute()}")
+    with table.update_spec() as update:
+        update.add_identity("lang").add_identity("day")
+    table.append(rows)
+    for path in sorted(Path("table/data").rglob("*.parquet"))[::2]:  # As after a Hive migration.
+        pq.write_table(pq.ParquetFile(path).read(["id", "text"]), path)
+    build_index("table", "index", process_count=1)
+    assert read_sorted_rows() == table.scan().to_arrow().sort_by("id").to_pylist()
+    assert read_sorted_rows() == PARTITIONED_ROWS

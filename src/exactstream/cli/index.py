@@ -15,6 +15,11 @@ from exactstream.cli.arguments import (
     parse_count,
     parse_number,
 )
+from exactstream.cli.format_arguments import (
+    add_format_options,
+    create_csv_options,
+    create_token_options,
+)
 from exactstream.cli.output import (
     add_json_option,
     format_bytes,
@@ -22,7 +27,6 @@ from exactstream.cli.output import (
     print_line,
     print_table,
 )
-from exactstream.cli.token_arguments import add_token_options, create_token_options
 from exactstream.estimation.index_cost import BuildResources, IndexEstimate, estimate_index
 from exactstream.index.build import IndexSummary, build_index, choose_scan_options
 from exactstream.index.building.listing import list_data_files
@@ -143,7 +147,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         action="store_true",
         help="estimate a first build's time and storage from a sample; writes only to TMPDIR",
     )
-    add_token_options(parser)
+    add_format_options(parser)
     add_storage_options(parser, StorageOptions().retry_timeout_seconds)
     add_json_option(parser)
 
@@ -168,6 +172,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             columns=arguments.columns,
             key_columns=arguments.key_columns,
             token_files=create_token_options(arguments),
+            csv=create_csv_options(arguments),
             allow_damaged=arguments.allow_damaged,
             cleaned_paths=arguments.cleaned_path,
             confirm_deletions=arguments.confirm_deletions,
@@ -211,6 +216,7 @@ def _estimate_index(
             token_files,
             arguments.columns,
             arguments.key_columns,
+            create_csv_options(arguments),
         )
         resources = BuildResources(world_size, arguments.processes, arguments.max_temporary_bytes)
         return estimate_index(

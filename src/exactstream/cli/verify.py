@@ -14,6 +14,11 @@ from exactstream.cli.arguments import (
     create_storage_options,
     parse_count,
 )
+from exactstream.cli.format_arguments import (
+    add_format_options,
+    create_csv_options,
+    create_token_options,
+)
 from exactstream.cli.loader_arguments import add_bad_row_error_option, list_bad_row_errors
 from exactstream.cli.output import (
     add_json_option,
@@ -21,7 +26,6 @@ from exactstream.cli.output import (
     print_result,
     print_table,
 )
-from exactstream.cli.token_arguments import add_token_options, create_token_options
 from exactstream.index import open_index
 from exactstream.index.file_table import read_file_table
 from exactstream.index.history.matched_rows import load_inherited_values
@@ -73,7 +77,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="COUNT",
         help="the most processes that read files (default: %(default)s)",
     )
-    add_token_options(parser)
+    add_format_options(parser)
     add_json_option(parser)
     add_storage_options(parser)
 
@@ -102,7 +106,7 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 def _describe_data(location: str, arguments: argparse.Namespace) -> DataFiles:
     options, row_limits, files = create_storage_options(arguments), {}, []
-    copied_columns = None
+    copied_columns, has_partition_columns = None, True
     for index_location in arguments.index + arguments.allow_damaged:
         with (
             open_index(index_location, storage_options=options) as index,
@@ -113,6 +117,7 @@ def _describe_data(location: str, arguments: argparse.Namespace) -> DataFiles:
                 files = load_inherited_values(table, index.index_store).files
                 copy = read_root(index.index_store).copy
                 copied_columns = copy.columns if copy else None
+                has_partition_columns = table.options.has_partition_columns
                 if index_location in arguments.allow_damaged:
                     row_limits = {file.path: file.row_count for file in files if file.damage}
     return DataFiles(
@@ -123,6 +128,8 @@ def _describe_data(location: str, arguments: argparse.Namespace) -> DataFiles:
         arguments.exclude,
         create_token_options(arguments),
         copied_columns=copied_columns,
+        csv=create_csv_options(arguments),
+        has_partition_columns=has_partition_columns,
     ).add_indexed_files(files)
 
 

@@ -16,8 +16,10 @@ import numpy as np
 from xxhash import xxh3_64_intdigest
 
 from exactstream.errors import ConfigurationError, DataError
+from exactstream.formats.csv_options import CsvOptions
 from exactstream.formats.row_table import ByteRowCodec, OpenBlocks
 from exactstream.formats.token_options import TokenFileOptions
+from exactstream.storage import Store
 
 Buffer: TypeAlias = bytes | bytearray | memoryview
 IntArray: TypeAlias = "np.ndarray[Any, np.dtype[np.int64]]"
@@ -157,6 +159,25 @@ class ShardListing(NamedTuple):
         return cls(file.get("bytes"), entry.get("samples"), pairs)
 
 
+class TableEntry(NamedTuple):
+    """What a table's manifest adds to a data file. The other attributes describe a Lance fragment.
+
+    Attributes:
+        partition_values: Each partition column's name, and its value as `encode_value` returns it.
+        files: The path and size of each file that the fragment's rows depend on.
+        metadata_hash: Covers the fragment's metadata and the table's schema.
+    """
+
+    partition_values: tuple[tuple[str, bytes], ...] = ()
+    manifest_path: str = ""
+    fragment_id: int = 0
+    files: tuple[tuple[str, int], ...] = ()
+    metadata_hash: int = 0
+
+
+NO_TABLE_ENTRY = TableEntry()
+
+
 @dataclass
 class FileScan:
     """The inputs of `Format.scan_file`, and `file_context`, which the format may set.
@@ -195,6 +216,9 @@ class FileScan:
     read_other_head: Callable[[str, int], bytes] = field(kw_only=True)
     columns: Sequence[str] | None = None
     has_wide_blocks: bool = False
+    csv: CsvOptions | None = None
+    table_entry: TableEntry = NO_TABLE_ENTRY
+    store: Store | None = None  # The data location, for the files of `table_entry`.
 
 
 class BlockDecoder(Protocol):

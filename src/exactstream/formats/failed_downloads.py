@@ -22,6 +22,7 @@ def describe_failed_download(path: str, size: int, head: bytes) -> str | None:
     """
     format_name = find_format_by_extension(path)
     has_binary_extension = format_name not in (None, "jsonl")
+    has_binary_extension &= not path.lower().endswith((".csv", ".tsv"))
     if has_binary_extension and not size:
         return "it has 0 bytes, but even a file without rows has a header; download it again"
     if format_name in ("jsonl_gzip", "jsonl_zstd") and not head.strip(b"\0"):

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from exactstream.formats.base import BlockRecord, FileScan
 from exactstream.formats.columnar.decoder import ColumnarDecoder
+from exactstream.formats.columnar.partition_columns import scan_with_partition_columns
 
 create_decoder = ColumnarDecoder
 
@@ -12,4 +13,4 @@ def scan_file(scan: FileScan) -> Iterator[BlockRecord]:
     # Scanning needs pyarrow, which most workers never import.
     from exactstream.formats.columnar.parquet_scan import scan_parquet
 
-    return scan_parquet(scan)
+    return scan_with_partition_columns(scan, scan_parquet)

@@ -18,9 +18,12 @@ _FORMATS = {
     "token_array": (rb"(?!)", r"bin|npy|ds"),
     "megatron": (rb"(?!)", r"(?!)"),  # A `.bin` file that has an `.idx` file.
     "mds": (rb"(?!)", r"mds(\.(zstd|gz|bz2|br|snappy))?"),
+    "csv": (rb"(?!)", r"[ct]sv(\.(gz|gzip|zstd?))?"),
+    "lance": (rb"(?!)", r"lance"),
     "webdataset": (rb"(?!)", r"(?<!json\.)(?<!jsonl\.)(tar|tar\.gz|tgz)"),
 }
 JSON_FORMATS = ("jsonl", "jsonl_gzip", "jsonl_zstd")
+CONVERTED_FORMATS = ("csv", "lance")  # All their rows are copied.
 TOKEN_FORMATS = ("megatron", "token_array")
 MEGATRON_MAGIC = b"MMIDIDX\0\0"
 _EXTENSION = re.compile(
@@ -43,8 +46,8 @@ def remove_extension(path: str) -> str:
 
 
 def holds_columns(path: str) -> bool:
-    """Return whether the extension of `path` permits JSON Lines, Parquet or Arrow."""
-    return find_format_by_extension(path) not in ("token_array", "mds", "webdataset")
+    """Return whether the extension of `path` permits JSON Lines, CSV, Parquet or Arrow."""
+    return find_format_by_extension(path) not in ("token_array", "mds", "webdataset", "lance")
 
 
 def find_format_by_magic(head: bytes) -> str | None:
@@ -81,7 +84,7 @@ def find_format_by_name(path: str, has_companion: bool, has_token_options: bool)
     name = find_format_by_extension(path) or "token_array"
     may_be_json = path.lower().endswith((".json", ".gz", ".gzip", ".zst", ".zstd"))
     is_token_array = name == "token_array" and has_token_options and not may_be_json
-    return name if is_token_array or name in ("mds", "webdataset") else None
+    return name if is_token_array or name in ("mds", "webdataset", *CONVERTED_FORMATS) else None
 
 
 def describe_missing_token_options(path: str) -> str:

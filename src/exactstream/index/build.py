@@ -11,6 +11,7 @@ import msgspec
 
 from exactstream.errors import ConfigurationError
 from exactstream.formats.base import ReadOptions, check_names
+from exactstream.formats.csv_options import CsvOptions
 from exactstream.formats.registry import find_format_by_extension
 from exactstream.formats.token_options import TokenFileOptions
 from exactstream.index.building import distributed
@@ -114,6 +115,7 @@ def build_index(
     columns: Sequence[str] | None = None,
     key_columns: Sequence[str] | None = None,
     token_files: TokenFileOptions | None = None,
+    csv: CsvOptions | None = None,
     allow_damaged: bool = False,
     cleaned_paths: str | Sequence[str] | None = None,
     confirm_deletions: str | None = None,
@@ -156,6 +158,7 @@ def build_index(
             needs unique values there. Its subset value, exclusions and takedowns then follow them.
         token_files: How to read flat token arrays: `.npy` files, `.bin` files without `.idx`, and
             files with an unknown extension that `pattern` or `paths` selects.
+        csv: The delimiter, encoding, header or quoting of CSV and TSV files, if they are ambiguous.
         allow_damaged: Whether to keep the complete rows of damaged files instead of raising.
         cleaned_paths: Relative paths or `fnmatch` patterns of files that were edited after a
             takedown. The caller confirms that they hold no rewritten version of an erased row. A
@@ -206,14 +209,17 @@ def build_index(
     check_number("timeout_seconds", timeout_seconds, 0)
     if token_files is not None:
         check_type("token_files", token_files, TokenFileOptions)
+    if csv is not None:
+        check_type("csv", csv, CsvOptions)
     cleaned_paths = _check_globs("cleaned_paths", cleaned_paths)
     if confirm_deletions is not None:
         check_type("confirm_deletions", confirm_deletions, str)
-    inputs = TaskInputs(data_location, index_location, storage_options, {}, previous_index)
     with (
         closing(open_store(data_location, storage_options)) as data_store,
         closing(open_store(index_location, storage_options)) as index_store,
     ):
+        data_location = data_store.unredacted_location  # It names the commit of an hf:// URL.
+        inputs = TaskInputs(data_location, index_location, storage_options, {}, previous_index)
         request = SelectionRequest(
             _check_globs("pattern", pattern),
             _check_globs("exclude", exclude),
@@ -226,7 +232,7 @@ def build_index(
         if rank == 0:
             _log_ignored_files(ignored_files)
         options = choose_scan_options(
-            files, block_bytes, always_copy, prefer_in_place, token_files, columns, key_columns
+            files, block_bytes, always_copy, prefer_in_place, token_files, columns, key_columns, csv
         )
         files = add_content_versions(data_store, files)
         log_state = read_index_log(index_store).read_listed_state()
@@ -340,6 +346,7 @@ def choose_scan_options(
     token_files: TokenFileOptions | None,
     columns: Sequence[str] | None,
     key_columns: Sequence[str] | None = None,
+    csv: CsvOptions | None = None,
 ) -> ScanOptions:
     """Check those arguments of `build_index`, and choose the block sizes for `files`."""
     block_bytes = check_optional_count("block_bytes", block_bytes, _BLOCK_BYTES_LIMIT)
@@ -369,14 +376,24 @@ def choose_scan_options(
         max_copy_block_bytes,
         tuple(columns) if columns else None,
         None if key_columns is None else tuple(sorted(check_names("key_columns", key_columns))),
+        csv=None if csv in (None, CsvOptions()) else csv,
+        has_partition_columns=any(file.table_entry.partition_values for file in files),
     )
 
 
 def adapt_scan_options(
     options: ScanOptions, files: Sequence[DataFile], previous: PreviousBuild | None
 ) -> ScanOptions:
-    """Check `options` against those of `previous`, and set `has_wide_blocks`."""
+    """Check `options` against those of `previous`, and keep the columns of its rows."""
     builds = list(filter(None, [previous, previous and previous.other_build]))
+    if stored_options := [b.table.options for b in builds if b.table.options.block_bytes]:
+        has_columns = any(stored.has_partition_columns for stored in stored_options)
+        if options.has_partition_columns and not has_columns:
+            logger.warning(
+                "the rows lack the table's partition columns, as in the previous build; to add "
+                "them, build into an empty location without previous_index"
+            )
+        options = msgspec.structs.replace(options, has_partition_columns=has_columns)
     for build in builds:
         stored = build.table.options
         is_keyed = any(file.content_digest for file in build.table.files)

@@ -13,6 +13,7 @@ from msgspec.structs import force_setattr, replace
 from xxhash import xxh3_64_intdigest
 
 from exactstream.formats.base import CopyMode
+from exactstream.formats.csv_options import CsvOptions
 from exactstream.formats.token_options import TokenFileOptions
 from exactstream.index.layout import (
     create_damage_error,
@@ -145,6 +146,8 @@ class ScanOptions(msgspec.Struct, frozen=True, omit_defaults=True):
     key_columns: tuple[str, ...] | None = None  # Sorted.
     # With `always_copy`, Parquet and Arrow are scanned in blocks that grow with the column count.
     has_wide_blocks: bool = False
+    csv: CsvOptions | None = None
+    has_partition_columns: bool = False  # Whether rows have the partition values of their table.
 
     @property
     def copy_mode(self) -> CopyMode:

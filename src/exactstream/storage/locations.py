@@ -11,11 +11,11 @@ from exactstream.storage.base import Location, StorageOptions, Store
 from exactstream.storage.posix import PosixStore
 
 # The variables that can change the server, account or directory to which a location refers.
-_LOCATION_VARIABLE = re.compile(r"(AWS|GOOGLE|AZURE|EXACTSTREAM_STORAGE)_.*|.*_PROXY|HOME", re.I)
+_LOCATION_VARIABLE = re.compile(r"(AWS|GOOGLE|AZURE|HF|EXACTSTREAM_STORAGE)_.*|.*_PROXY|HOME", re.I)
 
 
 def open_store(location: Location, options: StorageOptions | None = None) -> Store:
-    """Return the store for a directory path or URL, without accessing the location."""
+    """Return the store for a directory path or URL. Only an hf:// branch needs a request."""
     text = os.fspath(location) if isinstance(location, os.PathLike) else location
     if not isinstance(text, str) or not text:
         raise ConfigurationError(f"location must be a non-empty path or URL, got {location!r}")
@@ -27,6 +27,10 @@ def open_store(location: Location, options: StorageOptions | None = None) -> Sto
         return PosixStore(_normalize_path(_parse_file_url(remainder)), options)
 
     import_store_client()
+    if scheme.lower() == "hf":
+        from exactstream.storage.hub import HubStore
+
+        return HubStore(text, options)
     from exactstream.storage.remote import RemoteStore
 
     return RemoteStore(text, options)

@@ -147,7 +147,16 @@ class QueryBackend:
         query = quote(self._url.query, string.punctuation)
         if parameters:
             query = f"{urlencode(parameters, quote_via=quote)}&{query}"
-        url, headers = f"{self._url.root}{path}?{query}", self._headers | headers
+        url = f"{self._url.root}{path}?{query}".removesuffix("?" * (not query))
+        return self._open_url(method, url, self._headers | headers, body)
+
+    def _open_url(
+        self,
+        method: str,
+        url: str,
+        headers: dict[str, str],
+        body: Iterable[memoryview] | None = None,
+    ) -> HTTPResponse:
         message = request.Request(url, cast(Any, body), headers, method=method)
         with convert_errors(method):
             response: HTTPResponse = self._opener.open(message, timeout=self._timeout_seconds)

@@ -52,7 +52,7 @@ def parse_url(url: str) -> StoreUrl:
     service = _SERVICES.get(scheme)
     if service is None:
         raise ConfigurationError(
-            f"unsupported URL scheme {scheme!r}: expected file, {', '.join(_SERVICES)}"
+            f"unsupported URL scheme {scheme!r}: expected file, hf, {', '.join(_SERVICES)}"
         )
     if service == "http":
         return _parse_http_url(url)
@@ -77,6 +77,11 @@ def copy_credentials(location: str, credential_url: object) -> str:
     from urllib.parse import urlsplit
 
     return urlsplit(str(credential_url))._replace(path=urlsplit(location).path).geturl()
+
+
+def remove_revision(location: str) -> str:
+    """Return an hf:// location without its commit, or any other location unchanged."""
+    return re.sub(r"^(hf://[^@]+)@[0-9a-f]{40}", r"\1", location)
 
 
 def _parse_http_url(url: str) -> StoreUrl:

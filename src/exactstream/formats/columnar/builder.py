@@ -49,8 +49,10 @@ def create_block(row_count: int, columns: Sequence[ColumnRecord]) -> BlockRecord
 
 def select_columns(scan: FileScan, schema: pa.Schema) -> list[int]:
     """Return the indices of the columns that `scan` reads."""
-    check_columns(scan.columns, schema.names, scan.path)
-    return [i for i, name in enumerate(schema.names) if not scan.columns or name in scan.columns]
+    names = [*schema.names, *dict(scan.table_entry.partition_values)]
+    check_columns(scan.columns, names, scan.path)
+    indices = [i for i, name in enumerate(schema.names) if not scan.columns or name in scan.columns]
+    return indices or [0]  # A scan of only partition columns still needs the row count.
 
 
 class BlockBuilder:

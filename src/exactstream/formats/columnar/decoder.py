@@ -22,6 +22,7 @@ from exactstream.formats.columnar.layout import (
     BufferColumn,
     ColumnKind,
     ColumnSchema,
+    ConstantColumn,
     NarrowListColumn,
     PageChunk,
     PageColumn,
@@ -81,6 +82,9 @@ class _ShardReader:
             if isinstance(stored, PageColumn):
                 pages.append((index, stored.chunks, data))
                 columns.append(None)
+            elif isinstance(stored, ConstantColumn):
+                offsets = np.arange(row_count + 1) * len(stored.value)
+                columns.append(Column((_OTHER, False), None, stored.value * row_count, offsets))
             elif schema.kind is _OTHER:
                 from exactstream.formats.columnar.arrays import build_array
 
@@ -154,7 +158,8 @@ class ColumnarDecoder:
             return block.extents
         bounds = [0, *accumulate(column.extent_count for column in _decode_columns(block.context))]
         indices = self._get_reader(block.file).indices
-        return [extent for i in indices for extent in block.extents[bounds[i] : bounds[i + 1]]]
+        extents = [extent for i in indices for extent in block.extents[bounds[i] : bounds[i + 1]]]
+        return extents or list(block.extents[:1])  # Readers expect one, also for constant columns.
 
     def open_blocks(self, blocks: FetchedBlocks) -> Iterator[OpenBlocks]:
         """Yield a result for each run of blocks with the same schema and columns with nulls."""

@@ -73,4 +73,11 @@ class PageColumn(msgspec.Struct, array_like=True, frozen=True, tag=1):
     chunks: list[PageChunk]
 
 
-StoredColumn = BufferColumn | NarrowListColumn | PageColumn
+class ConstantColumn(msgspec.Struct, array_like=True, frozen=True, tag=3):
+    """A partition column, which has no extent. `value` is a result of `encode_value`."""
+
+    extent_count: int
+    value: bytes
+
+
+StoredColumn = BufferColumn | NarrowListColumn | PageColumn | ConstantColumn

@@ -8,7 +8,7 @@ import numpy as np
 
 from exactstream.errors import DataError
 from exactstream.formats.base import Buffer, FileScan
-from exactstream.formats.registry import find_format_by_extension, load_format
+from exactstream.formats.registry import CONVERTED_FORMATS, find_format_by_extension, load_format
 from exactstream.index.building.listing import DataFile
 from exactstream.index.building.scan import ScannedFile
 from exactstream.index.building.scan_reads import DataReader, ProgressReader
@@ -30,6 +30,8 @@ def is_copy_certain(
     if options.always_copy or options.prefer_in_place:
         return options.always_copy
     if has_kept_files or (data_store.is_remote and index_store.is_remote):
+        return True
+    if data_store.location.startswith("hf://"):  # The Hub limits each user's request rate.
         return True
     stops = np.cumsum([file.size for file in files])
     offsets = (np.arange(_PROBED_FILE_COUNT) + 0.5) / _PROBED_FILE_COUNT * stops[-1]
@@ -59,7 +61,7 @@ class _FirstBlockProbe(Exception):
 
 def _starts_with_large_block(file: DataFile, options: ScanOptions, store: Store) -> bool:
     if (format_name := find_format_by_extension(file.path) or "") not in _PROBED_FORMATS:
-        return False
+        return format_name in CONVERTED_FORMATS
     reader, probe = DataReader(store), _FirstBlockProbe()
     with suppress(_FirstBlockProbe, DataError), ProgressReader(reader, file, bool) as stream:
         scan = FileScan(

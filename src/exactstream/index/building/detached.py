@@ -68,7 +68,10 @@ def keep_scan_options(
     requested = replace(
         stored,
         block_bytes=block_bytes or stored.block_bytes,
-        **{name: getattr(options, name) for name in ("columns", "token_files", "key_columns")},
+        **{
+            name: getattr(options, name)
+            for name in ("columns", "token_files", "key_columns", "csv")
+        },
     )
     if requested != stored:
         raise ConfigurationError(

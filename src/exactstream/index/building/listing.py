@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import glob
 import os
 import re
 from collections.abc import Sequence
@@ -11,11 +12,14 @@ import msgspec
 from xxhash import xxh3_64_intdigest, xxh3_128
 
 from exactstream.errors import ConfigurationError, StorageError
-from exactstream.formats.base import ShardListing
+from exactstream.formats.base import NO_TABLE_ENTRY, ShardListing, TableEntry
+from exactstream.formats.registry import find_format_by_extension
+from exactstream.index.file_table import ScanOptions
 from exactstream.index.selection import IgnoredFile, SelectionRequest, select_files
 from exactstream.index.selection.companions import look_up_companions
 from exactstream.storage import ObjectChangedError, ObjectVersion, Store, open_object
 from exactstream.storage.mounts import Mount
+from exactstream.storage.urls import remove_revision
 from exactstream.threads import map_requests
 
 _HASHED_CHUNK_BYTES = 2 << 20
@@ -39,15 +43,18 @@ class DataFile(NamedTuple):
     companion: ObjectVersion | None = None
     shard_listing: ShardListing | None = None
     stored_version_key: int = 0
+    table_entry: TableEntry = NO_TABLE_ENTRY
 
     @property
     def is_deleted(self) -> bool:
         return self.stored_version_key != 0
 
     def compute_version_key(self, data_location: str) -> int:
-        """Return a hash that changes when the file is rewritten, or its `shard_listing`."""
-        listing = (self.shard_listing,) if self.shard_listing else ()
-        values = (data_location, self.size, self.version, self.companion, *listing)
+        """Return a hash that changes when the file is rewritten, or what a manifest adds to it."""
+        listing: list[object] = [self.shard_listing] if self.shard_listing else []
+        if self.table_entry != NO_TABLE_ENTRY:
+            listing.append(self.table_entry._replace(manifest_path=""))
+        values = (remove_revision(data_location), self.size, self.version, self.companion, *listing)
         return self.stored_version_key or xxh3_64_intdigest(msgspec.msgpack.encode(values))
 
 
@@ -65,6 +72,23 @@ def list_data_files(
         raise StorageError(f"cannot list {store.location}: {error}") from None
 
 
+def look_up_file(store: Store, path: str, size: int, options: ScanOptions) -> DataFile:
+    """Describe an indexed file for another scan, which accepts any version of it.
+
+    Raises:
+        FileNotFoundError: Its rows depend on a table's manifest, which no longer lists it.
+    """
+    file = DataFile(path, size, "", path, look_up_companions(store, [path]).get(path))
+    if not options.has_partition_columns and find_format_by_extension(path) != "lance":
+        return file
+    try:
+        request = SelectionRequest([glob.escape(path)], columns=options.columns)
+        entries = select_files(store, request).table_entries
+    except ConfigurationError:
+        raise FileNotFoundError(f"{store.location}/{path} is no longer in its table") from None
+    return file._replace(table_entry=entries.get(path, NO_TABLE_ENTRY))
+
+
 def create_deleted_file_error(error: FileNotFoundError) -> ObjectChangedError:
     return ObjectChangedError(
         f"a data file was deleted or renamed after its listing; run the build again: {error}"
@@ -75,12 +99,16 @@ def _list_files(
     store: Store, request: SelectionRequest, paths: Sequence[str] | None
 ) -> tuple[list[DataFile], list[IgnoredFile]]:
     if paths is None:
-        entries, ignored_files, companions, listings = select_files(store, request)
+        entries, ignored_files, companions, listings, tables = select_files(store, request)
         files = _add_companions(store, _create_data_files(store, entries), companions)
         # A link does not share the scan of a shard, because its listing may differ.
         return [
-            file._replace(source_path=file.path, shard_listing=listings[file.path])
-            if file.path in listings
+            file._replace(
+                source_path=file.path,
+                shard_listing=listings.get(file.path),
+                table_entry=tables.get(file.path, NO_TABLE_ENTRY),
+            )
+            if file.path in listings or file.path in tables
             else file
             for file in files
         ], ignored_files

@@ -357,7 +357,12 @@ def scan_file(
             read_other_head=reader.read_head,
             columns=read_columns,
             has_wide_blocks=options.has_wide_blocks,
+            csv=options.csv,
+            table_entry=file.table_entry,
+            store=data_store,
         )
+        if not options.has_partition_columns:
+            scan.table_entry = file.table_entry._replace(partition_values=())
         if companion := file.companion:
             if not file.version:  # The caller accepts any version of the pair.
                 companion = companion._replace(version="")

@@ -13,7 +13,7 @@ from xxhash import xxh3_128_intdigest
 
 from exactstream.errors import ConfigurationError, DataError, StorageError
 from exactstream.formats.registry import remove_extension
-from exactstream.index.building.listing import DataFile
+from exactstream.index.building.listing import look_up_file
 from exactstream.index.building.scan import scan_file
 from exactstream.index.deletion.takedown import iterate_stored_rows
 from exactstream.index.deletion.tombstone_list import Tombstones, merge_tombstones, read_tombstones
@@ -39,7 +39,6 @@ from exactstream.index.keys.row_search import (
     subtract_file_rows,
 )
 from exactstream.index.reading.reader import Index
-from exactstream.index.selection.companions import look_up_companions
 from exactstream.index.shuffled.objects import GroupManifest
 from exactstream.index.shuffled.tombstones import locate_file_rows
 from exactstream.order.row_ranges import RowRanges
@@ -405,8 +404,7 @@ def _compute_missing_keys(store: Store, builds: Sequence[Index], file_ids: Colle
         for file in (f for f in table.files if f.file_id in file_ids and f.digest not in digests):
             # The original may be gone, changed or unreachable. Its copy is then compared instead.
             with suppress(FileNotFoundError, ConfigurationError, DataError, StorageError):
-                companion = look_up_companions(build.data_store, [file.path]).get(file.path)
-                original = DataFile(file.path, file.size, "", file.path, companion)
+                original = look_up_file(build.data_store, file.path, file.size, table.options)
                 scan_file(original, table.options, hasher := RowHasher({}, store), build.data_store)
                 hasher.write_keys()
                 digests.add(hasher.digest)

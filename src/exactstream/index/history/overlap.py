@@ -323,18 +323,16 @@ def _scan_for_prefix(
 ) -> bool | None:
     """Return None if `file` is gone or has changed, or `prefix_options` cannot index it."""
     # An ordinary start does not need the indexer's modules.
-    from exactstream.index.building.listing import DataFile
+    from exactstream.index.building.listing import look_up_file
     from exactstream.index.building.scan import scan_file
     from exactstream.index.keys.row_digests import RowHasher
-    from exactstream.index.selection.companions import look_up_companions
 
     if store is None:
         return None
-    companion = look_up_companions(store, [file.path]).get(file.path)
     size = file.size if prefix.digest else prefix.size
-    data_file = DataFile(file.path, size, "", file.path, companion)
-    store = cast(Store, _PrefixStore(store))
     try:
+        data_file = look_up_file(store, file.path, size, prefix_options)
+        store = cast(Store, _PrefixStore(store))
         if prefix.digest:
             hasher = RowHasher({prefix.digest: prefix.row_count})
             return bool(scan_file(data_file, prefix_options, hasher, store).prefix_digests)

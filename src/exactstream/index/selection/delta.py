@@ -28,7 +28,7 @@ def read_table(table: TableDirectory) -> set[str]:
         _copy_log(table, Path(directory))
         try:
             snapshot = DeltaTable(directory)
-            configuration = snapshot.metadata().configuration
+            metadata = snapshot.metadata()
             actions = pa.table(snapshot.get_add_actions(flatten=True))
         except DeltaError as error:
             cause = str(error).partition("\n")[0]  # A backtrace may follow.
@@ -38,11 +38,15 @@ def read_table(table: TableDirectory) -> set[str]:
     deleted_row_counts = actions[_VECTOR_COLUMN].to_pylist() if has_vectors else []
     if not table.selected_paths.isdisjoint(compress(paths, deleted_row_counts)):
         feature = "deletion vectors"
-    elif configuration.get("delta.columnMapping.mode", "none") != "none":
+    elif metadata.configuration.get("delta.columnMapping.mode", "none") != "none":
         feature = "column mapping"
     elif any(re.match(r"/|[a-z0-9]+:/", path) for path in paths):
         feature = "absolute paths, as in a shallow clone"
     else:
+        names = metadata.partition_columns if paths else []
+        table.add_partition_values(
+            paths, {name: actions[f"partition.{name}"].combine_chunks() for name in names}
+        )
         return table.subtract_current_paths(paths)
     raise table.create_export_error(f"a Delta Lake table with {feature}", "delta")
 

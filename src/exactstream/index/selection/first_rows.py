@@ -11,10 +11,11 @@ from jiter import from_json
 from xxhash import xxh3_64_intdigest
 
 from exactstream.errors import DataError
+from exactstream.formats.csv_reader import open_csv
 from exactstream.formats.decompression import DECOMPRESSION_ERRORS, open_decompressed
 from exactstream.formats.json_rows import Row, decode_line
 from exactstream.formats.json_scan import detect_format, is_valid_row, iterate_first_lines
-from exactstream.formats.registry import holds_columns
+from exactstream.formats.registry import find_format_by_extension, holds_columns
 from exactstream.storage import ObjectVersion, Store, open_object
 from exactstream.threads import map_requests
 
@@ -31,7 +32,7 @@ class FirstRows(NamedTuple):
 
 
 class FirstRowReader:
-    """Reads each file at most once. Only JSON Lines, Parquet and Arrow files have rows here."""
+    """Reads each file at most once. Only the formats of `holds_columns` have rows here."""
 
     def __init__(self, store: Store, entries: Mapping[str, ObjectVersion]) -> None:
         self._store = store
@@ -55,6 +56,12 @@ class FirstRowReader:
         return FirstRows(frozenset[str]().union(*rows), frozenset(digests))
 
     def _iterate_rows(self, path: str, size: int) -> Iterator[Row]:
+        if find_format_by_extension(path) == "csv":
+            file = open_object(self._store, path, size, buffer_size=_READ_BYTES)
+            with file, open_csv(file, path, None) as reader:
+                records = (r for r in reader.iterate_records() if isinstance(r, list))
+                yield from (dict(zip(reader.names, fields, strict=True)) for fields in records)
+            return
         with open_content(self._store, path, size) as (format_name, stream):
             if format_name in ("parquet", "arrow"):
                 from exactstream.formats.columnar.head import read_first_rows

@@ -13,12 +13,13 @@ import pyarrow.parquet as pq
 from pyiceberg.catalog.noop import NoopCatalog
 from pyiceberg.exceptions import ValidationError
 from pyiceberg.io import FileIO, InputFile, InputStream
-from pyiceberg.io.pyarrow import pyarrow_to_schema
-from pyiceberg.manifest import FileFormat
+from pyiceberg.io.pyarrow import pyarrow_to_schema, schema_to_pyarrow
+from pyiceberg.manifest import DataFile, FileFormat
 from pyiceberg.schema import Schema, index_name_by_id
 from pyiceberg.serializers import FromInputFile
 from pyiceberg.table import StaticTable
 from pyiceberg.table.metadata import TableMetadata
+from pyiceberg.transforms import IdentityTransform
 
 from exactstream.errors import ConfigurationError
 from exactstream.index.selection.commands import format_index_command
@@ -124,10 +125,23 @@ def _list_files(table: TableDirectory, metadata: TableMetadata) -> set[str]:
             raise table.create_export_error("an Iceberg table with delete files", "iceberg")
         if task.file.file_format != FileFormat.PARQUET:
             raise table.create_export_error("an Iceberg table with ORC or Avro files", "iceberg")
+        table.entries.pop(path, None)  # Another metadata file may have listed it.
+        table.add_partition_values([path], _get_partition_values(metadata, task.file))
     _check_file_count(metadata, file_io, len(tasks))
     if any(_list_stale_columns(schema, metadata.schema()) for schema in metadata.schemas):
         _check_columns(table, metadata, paths & table.selected_paths)
     return paths
+
+
+def _get_partition_values(metadata: TableMetadata, file: DataFile) -> dict[str, pa.Array]:
+    """A file that was added from a Hive table lacks the columns of its identity partitions."""
+    columns = {column.field_id: column for column in metadata.schema().fields}
+    return {
+        column.name: pa.array([file.partition[index]], schema_to_pyarrow(column.field_type))
+        for index, field in enumerate(metadata.specs()[file.spec_id].fields)
+        if isinstance(field.transform, IdentityTransform)
+        and (column := columns.get(field.source_id))
+    }
 
 
 def _check_file_count(metadata: TableMetadata, file_io: FileIO, file_count: int) -> None:

@@ -11,10 +11,12 @@ from collections.abc import Callable, Collection, Mapping
 from functools import partial
 from importlib import import_module
 from importlib.util import find_spec
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 from urllib.parse import unquote
 
 from exactstream.errors import ConfigurationError, DataError, ExactStreamError
+from exactstream.formats.base import TableEntry
+from exactstream.formats.registry import find_format_by_extension
 from exactstream.index.selection.energon import read_energon_dataset
 from exactstream.index.selection.globs import collect_directories, iterate_directories
 from exactstream.index.selection.table_directory import TableDirectory
@@ -23,7 +25,7 @@ from exactstream.storage import Store
 
 def _read_with_library(extra: str, package: str, table: TableDirectory) -> set[str]:
     """Call the module `extra` beside this one, which imports the optional `package`."""
-    if not find_spec(package):
+    if not find_spec(package.replace("pylance", "lance")):
         raise ConfigurationError(
             f"{table.location} is a table of the format {extra.title()}, and only {package} can "
             f"list its current files. Install it: pip install 'exactstream[{extra}]'"
@@ -92,6 +94,7 @@ _MANIFEST_TYPES: dict[str, tuple[str, Callable[[TableDirectory], set[str]]]] = {
         r"metadata/(?:v\d+|\d+-[0-9a-f-]{36})(?:\.gz)?\.metadata\.json",
         partial(_read_with_library, "iceberg", "pyiceberg"),
     ),
+    "Lance": (r"_versions/\d+\.manifest", partial(_read_with_library, "lance", "pylance")),
     "Energon": (r"\.nv-meta/split\.(?:yaml|json)", read_energon_dataset),
     "Hudi": (r"(?<!\.hoodie/metadata/)\.hoodie/hoodie\.properties", partial(_refuse_table, "Hudi")),
     "Paimon": (r"manifest/manifest-list-[0-9a-f-]{36}-\d+", partial(_refuse_table, "Paimon")),
@@ -111,14 +114,21 @@ _MANIFEST_PATH = re.compile(
 )
 
 
-def find_superseded_paths(
+class ManifestResults(NamedTuple):
+    """By path: the writer of the manifest that omits a file, and what a manifest adds to one."""
+
+    writers: dict[str, str]
+    entries: dict[str, TableEntry]
+
+
+def read_manifests(
     store: Store,
     file_sizes: Mapping[str, int],
     selected_paths: Collection[str],
     index_location: str,
     columns: Collection[str] | None,
-) -> dict[str, str]:
-    """Return the paths that a manifest omits, each with the name of the manifest's writer.
+) -> ManifestResults:
+    """Read the manifests among `file_sizes`.
 
     Args:
         store: The data location.
@@ -135,24 +145,26 @@ def find_superseded_paths(
     writers: dict[str, str] = {}
     for match in matches:  # Paths are sorted, so a Delta log precedes its Iceberg translation.
         writers.setdefault(match.string[: match.start()], str(match.lastgroup))
+    results = ManifestResults({}, {})
     if not writers:
-        return {}
+        return results
     prefixes = writers.keys() & collect_directories(selected_paths)
+    branch_prefixes = tuple(f"{prefix}tree/" for prefix in prefixes if writers[prefix] == "Lance")
+    prefixes = {prefix for prefix in prefixes if not prefix.startswith(branch_prefixes)}
     sizes_by_prefix: dict[str, dict[str, int]] = defaultdict(dict)
     for path, size in file_sizes.items():
         for prefix in prefixes.intersection(iterate_directories(path)):
             sizes_by_prefix[prefix][path[len(prefix) :]] = size
-    superseded_paths: dict[str, str] = {}
     for prefix, sizes in sizes_by_prefix.items():
         selected = {path for path in sizes if prefix + path in selected_paths}
         table, writer = (
             TableDirectory(store, prefix, index_location, sizes, selected, columns),
             writers[prefix],
         )
+        if writer == "Lance" and "lance" not in map(find_format_by_extension, selected):
+            continue
         try:
-            superseded_paths |= {
-                prefix + path: writer for path in _MANIFEST_TYPES[writer][1](table)
-            }
+            paths = _MANIFEST_TYPES[writer][1](table)
         except ExactStreamError:
             raise
         except (
@@ -168,4 +180,6 @@ def find_superseded_paths(
                 f"the {writer} manifest of {table.location} is damaged: {error!r}. Restore it, or "
                 "list the files to index with paths (--paths-from)"
             ) from error
-    return superseded_paths
+        results.writers.update((prefix + path, writer) for path in paths)
+        results.entries.update((prefix + path, entry) for path, entry in table.entries.items())
+    return results

@@ -11,7 +11,7 @@ from posixpath import basename, dirname, join
 from exactstream.errors import StorageError
 from exactstream.formats.registry import find_format_by_extension
 from exactstream.index.selection.globs import group_paths
-from exactstream.index.selection.manifests import find_superseded_paths
+from exactstream.index.selection.manifests import ManifestResults, read_manifests
 from exactstream.storage import StorageOptions, Store, open_store
 from exactstream.storage.location_config import select_location_options
 from exactstream.storage.urls import parse_url
@@ -23,15 +23,15 @@ _TABLE_SUBDIRECTORY = re.compile(r"(data/)?([^/=]+=[^/]*/)*(?P<bucket>bucket-\w+
 _ICEBERG_FILE = re.compile(r"data/\d[^/]*-[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
 
 
-def find_superseded_in_parents(
+def read_parent_manifests(
     store: Store,
     all_paths: Collection[str],
     selected_paths: Iterable[str],
     index_location: str,
     columns: Collection[str] | None,
     options: StorageOptions | None,
-) -> dict[str, str]:
-    """Like `find_superseded_paths`, for the manifests that a listing of `store` does not show."""
+) -> ManifestResults:
+    """Like `read_manifests`, for the manifests that a listing of `store` does not show."""
     # For each parent, the selected directories, each with its prefix in that parent.
     parents: dict[str, dict[str, str]] = defaultdict(dict)
     hudi_directories = {dirname(p) for p in all_paths if ".hoodie_partition_metadata" in p}
@@ -43,9 +43,10 @@ def find_superseded_in_parents(
                 if not f"{parent}/".startswith(listed_prefixes):
                     parents[parent][directory] = prefix
     options = options or StorageOptions()
-    if store.is_remote:  # An entry of `location_configs` may cover only the data location.
+    # An entry of `location_configs` may cover only the data location.
+    if store.is_remote and not store.location.startswith("hf://"):
         options = select_location_options(parse_url(store.unredacted_location), options)
-    superseded_paths: dict[str, str] = {}
+    results = ManifestResults({}, {})
     for location, prefixes in parents.items():
         paths = {p: prefix + basename(p) for key, prefix in prefixes.items() for p in groups[key]}
         partition_paths = {
@@ -60,11 +61,12 @@ def find_superseded_in_parents(
             elif not _is_energon_dataset(location, options):
                 continue
             sizes = dict(parent_store.list_objects())
-            writers = find_superseded_paths(
+            writers, entries = read_manifests(
                 parent_store, sizes, {*paths.values()}, index_location, columns
             )
-            superseded_paths |= {p: writers[q] for p, q in paths.items() if q in writers}
-    return superseded_paths
+            results.writers.update((p, writers[q]) for p, q in paths.items() if q in writers)
+            results.entries.update((p, entries[q]) for p, q in paths.items() if q in entries)
+    return results
 
 
 def _may_be_table_file(path: str) -> bool:
@@ -81,6 +83,8 @@ def _iterate_parents(location: str) -> Iterator[tuple[str, str]]:
     """Yield each parent up to the bucket or top directory, with the path of `location` in it."""
     parent = location
     while (parent := parent.rpartition("/")[0]) and not parent.endswith(":/"):
+        if parent.startswith("hf://") and parent.count("/") < 4:  # It is above the repository.
+            return
         yield parent, f"{location[len(parent) + 1 :]}/"
 
 

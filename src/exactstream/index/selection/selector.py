@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import glob
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from pathlib import Path
 from posixpath import basename
@@ -13,8 +13,9 @@ from typing import NamedTuple
 import msgspec
 
 from exactstream.errors import ConfigurationError
-from exactstream.formats.base import ShardListing
+from exactstream.formats.base import ShardListing, TableEntry
 from exactstream.formats.registry import (
+    CONVERTED_FORMATS,
     find_format_by_extension,
     get_companion_path,
     holds_columns,
@@ -33,8 +34,8 @@ from exactstream.index.selection.json_files import (
     has_similar_schema,
     read_schemas,
 )
-from exactstream.index.selection.manifests import find_superseded_paths
-from exactstream.index.selection.parent_tables import find_superseded_in_parents
+from exactstream.index.selection.manifests import read_manifests
+from exactstream.index.selection.parent_tables import read_parent_manifests
 from exactstream.index.selection.unreadable_files import find_unreadable_files
 from exactstream.storage import MissingLocationError, ObjectVersion, StorageOptions, Store
 from exactstream.threads import map_requests
@@ -87,6 +88,7 @@ class FileSelection(NamedTuple):
     ignored_files: list[IgnoredFile]
     companions: dict[str, ObjectVersion]  # The `.idx` file of each Megatron `.bin` path.
     shard_listings: dict[str, ShardListing]  # By the path of each MDS shard.
+    table_entries: dict[str, TableEntry]  # By path.
 
 
 def select_files(store: Store, request: SelectionRequest) -> FileSelection:
@@ -108,11 +110,13 @@ def select_files(store: Store, request: SelectionRequest) -> FileSelection:
     selector = _Selector(store, request, entries)
     selector.apply_exclusions()
     selector.apply_name_rules()
+    selector.prefer_other_formats(has_ambiguous_extension)
     selector.apply_manifests()
     selector.remove_directory_markers()
     selector.apply_companions()
     if not request.patterns:
         json_contents = selector.classify_json_files()
+        selector.prefer_other_formats()
         selector.apply_token_rules()
         selector.check_conflicts(json_contents)
     return selector.get_selection()
@@ -131,6 +135,7 @@ class _Selector:
         self._excluded_paths: set[str] = set()
         self._superseded_paths: set[str] = set()
         self._shard_listings: dict[str, ShardListing] = {}
+        self._table_entries: dict[str, TableEntry] = {}
         self._reader = FirstRowReader(store, self._entries)
         self._ignored_files: list[IgnoredFile] = []
 
@@ -163,12 +168,27 @@ class _Selector:
             elif not patterns and not _has_data_extension(path):
                 self._ignore_file(path, "unknown extension")
 
+    def prefer_other_formats(self, is_undecided: Callable[[str], bool] = lambda _: False) -> None:
+        """Beside another format, CSV is usually metadata, and a Lance table a copy."""
+        paths = [p for p in self._selected if find_format_by_extension(p) in CONVERTED_FORMATS]
+        if not paths or self._request.patterns:
+            return
+        others = self._selected.keys() - paths
+        if all(map(is_undecided, others)):
+            has_lance = "lance" in map(find_format_by_extension, paths)
+            paths = [p for p in paths if has_lance and find_format_by_extension(p) == "csv"]
+        for path in paths:
+            self._ignore_file(path, "CSV or Lance beside a corpus in another format")
+
     def apply_manifests(self) -> None:
         request = self._request
         sizes = {path: entry.size for path, entry in self._entries.items()}
         arguments = self._store, sizes, self._selected, request.index_location, request.columns
-        writers = find_superseded_paths(*arguments)
-        writers |= find_superseded_in_parents(*arguments, request.storage_options)
+        own, parents = (
+            read_manifests(*arguments),
+            read_parent_manifests(*arguments, request.storage_options),
+        )
+        writers, self._table_entries = own.writers | parents.writers, own.entries | parents.entries
         self._superseded_paths = set(writers)
         for path, writer in writers.items():
             self._ignore_file(path, f"not listed in the {writer} manifest")
@@ -289,13 +309,15 @@ class _Selector:
             for path in filter(globs.is_hidden_path, ignored_paths)
             if _has_data_extension(path) and not re.search(r"(^|/)(\.|_temporary/)", path)
         ]
+        formats = set(map(find_format_by_extension, self._selected))
+        if "csv" not in formats:
+            hidden_paths = [p for p in hidden_paths if find_format_by_extension(p) != "csv"]
         rows = self._reader.read_files(filter(holds_columns, hidden_paths))
         schemas = read_schemas(self._reader, self._selected, self._selected) if rows else set()
-        formats = set(map(find_format_by_extension, self._selected))
 
         def is_like_corpus(path: str) -> bool:
             if path not in rows:
-                return find_format_by_extension(path) in formats
+                return find_format_by_extension(path) in formats - {"lance"}  # Its indexes.
             columns = rows[path].columns
             is_nested = bool(columns) and any(columns <= s or s <= columns for s in schemas)
             return is_nested or has_similar_schema(columns, schemas)
@@ -318,10 +340,16 @@ class _Selector:
             pairs = ((path, self._entries.get(get_companion_path(path))) for path in self._selected)
             companion_files = {path: entry for path, entry in pairs if entry}
             used_paths = {entry.name for entry in companion_files.values()}
+            for entry in self._table_entries.values():
+                used_paths.update(path for path, _ in entry.files)
             used_paths.update(companions.list_mds_indexes(self._selected, self._entries))
             ignored_files = [file for file in ignored_files if file.path not in used_paths]
             return FileSelection(
-                list(self._selected.values()), ignored_files, companion_files, self._shard_listings
+                list(self._selected.values()),
+                ignored_files,
+                companion_files,
+                self._shard_listings,
+                self._table_entries,
             )
         patterns = ", ".join(map(repr, self._request.patterns))
         rule = f"matches pattern={patterns}" if patterns else "is in a known format"

@@ -1,9 +1,12 @@
 """A directory whose writer records which of its files are current."""
 
-from collections.abc import Collection
-from dataclasses import dataclass
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any
 
 from exactstream.errors import ConfigurationError, DataError
+from exactstream.formats.base import TableEntry
+from exactstream.formats.value_encoding import encode_value
 from exactstream.storage import Store
 
 
@@ -17,6 +20,7 @@ class TableDirectory:
         file_sizes: The size of every file below it.
         selected_paths: The files that would be indexed without the manifest.
         columns: Those that the index copies, or None for all.
+        entries: What the manifest adds to each file. Its reader sets them.
     """
 
     store: Store
@@ -25,6 +29,7 @@ class TableDirectory:
     file_sizes: dict[str, int]
     selected_paths: set[str]
     columns: Collection[str] | None
+    entries: dict[str, TableEntry] = field(default_factory=dict)
 
     @property
     def location(self) -> str:
@@ -35,6 +40,18 @@ class TableDirectory:
 
     def list_names(self, directory: str) -> list[str]:
         return [path[len(directory) :] for path in self.file_sizes if path.startswith(directory)]
+
+    def add_partition_values(self, paths: Sequence[str], columns: Mapping[str, Any]) -> None:
+        """`columns` maps each name to a pyarrow array that has a value for each of `paths`."""
+        import pyarrow as pa
+
+        from exactstream.formats.columnar.arrays import cast_array, normalize_schema
+
+        for name, array in columns.items():
+            data_type = normalize_schema(pa.schema([(name, array.type)])).types[0]
+            for path, value in zip(paths, cast_array(array, data_type).to_pylist(), strict=True):
+                values = self.entries.get(path, TableEntry()).partition_values
+                self.entries[path] = TableEntry((*values, (name, encode_value(value))))
 
     def subtract_current_paths(self, current_paths: Collection[str]) -> set[str]:
         """Return all other paths. Raises `DataError` if one of `current_paths` does not exist."""

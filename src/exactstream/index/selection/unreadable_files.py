@@ -34,12 +34,14 @@ def find_unreadable_files(
 ) -> list[Conflict]:
     """Return those of `ignored_paths` that hold rows, unless a readable copy is selected."""
     stems, series = set(map(get_stem, selected_paths)), set(map(get_series_name, selected_paths))
-    has_token_files = "token_array" in map(find_format_by_extension, selected_paths)
+    unused_formats = {"token_array", "csv", "lance"}.difference(
+        map(find_format_by_extension, selected_paths)
+    )
     directories = collect_directories(selected_paths)
 
     def lacks_copy(path: str) -> bool:
         format_name = find_format_by_extension(path)
-        if format_name == "token_array" and not has_token_files:
+        if format_name in unused_formats:
             return False
         if format_name == "webdataset" and f"{get_stem(path)}/" in directories:
             return False  # The archive was unpacked.

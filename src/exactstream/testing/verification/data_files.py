@@ -2,16 +2,19 @@
 
 import io
 import json
-import re
-import zlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import chain, islice
 from typing import IO, Any, TypeAlias
 
 from exactstream.errors import DataError, StorageError
+from exactstream.formats.base import NO_TABLE_ENTRY, TableEntry
+from exactstream.formats.csv_options import CsvOptions
+from exactstream.formats.csv_reader import open_csv
+from exactstream.formats.decompression import open_checked
 from exactstream.formats.json_rows import check_value_counts
+from exactstream.formats.lance import iterate_batches
 from exactstream.formats.registry import (
     find_format_by_extension,
     find_format_by_name,
@@ -19,6 +22,7 @@ from exactstream.formats.registry import (
     list_adjacent_paths,
 )
 from exactstream.formats.token_options import TokenFileOptions
+from exactstream.formats.value_encoding import decode_value
 from exactstream.index.selection import SelectionRequest, select_files
 from exactstream.index.selection.companions import look_up_companions
 from exactstream.storage import ObjectInfo, Store, open_object
@@ -26,11 +30,8 @@ from exactstream.testing.verification import token_files
 
 Row: TypeAlias = dict[str, Any]
 
-_ZSTD_FRAME_MAGIC = re.compile(rb"\x28\xb5\x2f\xfd|[\x50-\x5f]\x2a\x4d\x18")
 _JSON_DECODER = json.JSONDecoder()
 _MAX_NESTING_DEPTH = 200
-_MAX_ZSTD_WINDOW_BYTES = 1 << 31
-_COMPRESSED_CHUNK_BYTES = 64 << 10
 _COLUMNAR_BATCH_ROW_COUNT = 1024
 
 
@@ -42,16 +43,27 @@ def list_data_files(
     columns: Sequence[str] | None = None,
 ) -> list[ObjectInfo]:
     """Return the files that `build_index` selects with these globs, sorted by path."""
+    return select_data_files(store, pattern, exclusions, token_options, columns)[0]
+
+
+def select_data_files(
+    store: Store,
+    pattern: str | Sequence[str] | None,
+    exclusions: Sequence[str],
+    token_options: TokenFileOptions | None,
+    columns: Sequence[str] | None,
+) -> tuple[list[ObjectInfo], dict[str, TableEntry]]:
+    """Like `list_data_files`, with what the manifests of tables add to the files."""
     patterns = [pattern] if isinstance(pattern, str) else pattern or []
     request = SelectionRequest(patterns, exclusions, token_files=token_options, columns=columns)
-    files = select_files(store, request).files
-    return [ObjectInfo(file.name, file.size) for file in files]
+    selection = select_files(store, request)
+    return [ObjectInfo(file.name, file.size) for file in selection.files], selection.table_entries
 
 
 def find_named_format(
     store: Store, path: str, token_options: TokenFileOptions | None
 ) -> str | None:
-    """Return the format of a token file, MDS shard or WebDataset shard, and None for others."""
+    """Return the format of a file, or None for JSON Lines, Parquet and Arrow."""
     return find_format_by_name(path, bool(look_up_companions(store, [path])), bool(token_options))
 
 
@@ -60,6 +72,8 @@ def iterate_file_rows(
     file: ObjectInfo,
     columns: Sequence[str] | None,
     token_options: TokenFileOptions | None = None,
+    csv_options: CsvOptions | None = None,
+    entry: TableEntry = NO_TABLE_ENTRY,
 ) -> Iterator[Row | None]:
     """Yield each row of `file`, or None for a row that cannot be decoded."""
     format_name = find_named_format(store, file.name, token_options)
@@ -76,6 +90,19 @@ def iterate_file_rows(
                 yield from token_files.iterate_mds_rows(stream, file.name, columns)
             elif format_name == "webdataset":
                 yield from token_files.iterate_webdataset_rows(stream, file.name, columns)
+            elif format_name == "csv":
+                with open_csv(stream, file.name, csv_options) as reader:
+                    indices = {n: reader.names.index(n) for n in columns or reader.names}
+                    for record in reader.iterate_records():
+                        is_row = isinstance(record, list)
+                        yield {n: record[i] for n, i in indices.items()} if is_row else None
+            elif format_name == "lance":
+                yield from _convert_batches(iterate_batches(store, file.name, entry), columns)
+            elif values := {name: decode_value(data) for name, data in entry.partition_values}:
+                names = columns and [name for name in columns if name not in values]
+                for row in _open_rows(store, file, stream, names or None):
+                    row = row and row | {n: v for n, v in values.items() if n not in row}
+                    yield row and {name: row[name] for name in columns or row}
             else:
                 yield from _open_rows(store, file, stream, columns)
     except StorageError:
@@ -91,7 +118,7 @@ def _open_rows(
     if (magic := stream.peek(4)[:4]) in (b"PAR1", b"ARRO", b"\xff\xff\xff\xff"):
         rows = _iterate_columnar_rows(stream, magic, columns)
     else:
-        rows = _iterate_json_rows(_open_decompressed(stream, magic), columns)
+        rows = _iterate_json_rows(open_checked(stream), columns)
     try:
         return chain(list(islice(rows, 1)), rows)
     except StorageError:
@@ -116,51 +143,6 @@ def _is_last_file(store: Store, path: str) -> bool:
             store.get_object_size(next_path)
             return False
     return True
-
-
-class _DecompressedFile(io.RawIOBase):
-    """The text of consecutive gzip members or zstd frames, which zeros or whitespace may follow."""
-
-    def __init__(self, stream: IO[bytes], create_decompressor: Callable[[], Any]) -> None:
-        self._stream = stream
-        self._create_decompressor = create_decompressor
-        self._decompressor: Any = None  # None between members.
-        self._unused_data = b""
-        self._text = io.BytesIO()
-
-    def readable(self) -> bool:
-        return True
-
-    def readinto(self, buffer: Any) -> int:
-        while not (byte_count := self._text.readinto(buffer)):
-            if not (data := self._unused_data or self._stream.read(_COMPRESSED_CHUNK_BYTES)):
-                if self._decompressor:
-                    raise EOFError("the file ends inside a gzip member or zstd frame")
-                break
-            self._text = io.BytesIO(self._decompress_chunk(data))
-        return byte_count
-
-    def _decompress_chunk(self, data: bytes) -> bytes:
-        self._unused_data = b""
-        if self._decompressor is None:
-            if not (data := data.lstrip(b"\0 \t\r\n")):
-                return b""
-            self._decompressor = self._create_decompressor()
-        text: bytes = self._decompressor.decompress(data)
-        if self._decompressor.eof:
-            self._unused_data, self._decompressor = self._decompressor.unused_data, None
-        return text
-
-
-def _open_decompressed(stream: IO[bytes], magic: bytes) -> IO[bytes]:
-    if magic.startswith(b"\x1f\x8b"):
-        return io.BufferedReader(_DecompressedFile(stream, lambda: zlib.decompressobj(wbits=31)))
-    if _ZSTD_FRAME_MAGIC.match(magic):
-        import zstandard
-
-        decompressor = zstandard.ZstdDecompressor(max_window_size=_MAX_ZSTD_WINDOW_BYTES)
-        return io.BufferedReader(_DecompressedFile(stream, decompressor.decompressobj))
-    return stream
 
 
 def _iterate_json_rows(stream: IO[bytes], columns: Sequence[str] | None) -> Iterator[Row | None]:
@@ -200,8 +182,6 @@ def _iterate_columnar_rows(
     import pyarrow.ipc
     import pyarrow.parquet
 
-    from exactstream.formats.columnar.arrays import cast_array, normalize_schema
-
     if magic == b"PAR1":
         parquet_file = pyarrow.parquet.ParquetFile(
             stream, pre_buffer=False, coerce_int96_timestamp_unit="us"
@@ -212,6 +192,14 @@ def _iterate_columnar_rows(
         batches = map(reader.get_batch, range(reader.num_record_batches))
     else:
         batches = pyarrow.ipc.open_stream(stream)
+    yield from _convert_batches(batches, columns)
+
+
+def _convert_batches(batches: Iterable[Any], columns: Sequence[str] | None) -> Iterator[Row | None]:
+    import pyarrow
+
+    from exactstream.formats.columnar.arrays import cast_array, normalize_schema
+
     for batch in batches:
         selected = batch if columns is None else batch.select(list(columns))
         schema = normalize_schema(selected.schema)  # The documented Python type of each column.

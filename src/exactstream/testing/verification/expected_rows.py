@@ -12,6 +12,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from exactstream.errors import ConfigurationError, TransformError, describe_error
+from exactstream.formats.base import NO_TABLE_ENTRY, TableEntry
+from exactstream.formats.csv_options import CsvOptions
 from exactstream.formats.registry import TOKEN_FORMATS
 from exactstream.formats.token_options import TokenFileOptions
 from exactstream.importing import import_transform
@@ -23,7 +25,7 @@ from exactstream.testing.verification.data_files import (
     Row,
     find_named_format,
     iterate_file_rows,
-    list_data_files,
+    select_data_files,
 )
 from exactstream.testing.verification.parallel import Workspace
 from exactstream.testing.verification.stored_table import Column, StoredTable
@@ -63,6 +65,9 @@ class DataFiles:
     copied_columns: tuple[str, ...] | None = field(default=None, compare=False)
     build_row_counts: Mapping[str, int] | None = None
     earlier_row_counts: Mapping[str, int] = field(default_factory=dict, compare=False)
+    csv: CsvOptions | None = None
+    has_partition_columns: bool = field(default=True, compare=False)
+    table_entries: Mapping[str, TableEntry] = field(default_factory=dict, compare=False)
 
     def add_indexed_files(self, files: Collection[IndexedFile]) -> "DataFiles":
         """Return this description with the facts that only the index has."""
@@ -119,13 +124,17 @@ def read_expected_rows(
     """Decode and transform every row of `data`."""
     with closing(open_store(data.location, data.storage_options)) as store:
         names = source.columns or data.copied_columns
-        files = list_data_files(store, data.pattern, data.exclusions, data.token_files, names)
+        arguments = data.pattern, data.exclusions, data.token_files, names
+        files, entries = select_data_files(store, *arguments)
+    if not data.has_partition_columns:
+        entries = {path: entry._replace(partition_values=()) for path, entry in entries.items()}
     if (limits := data.build_row_counts) is not None:
         files = [file for file in files if file.name in limits]
         data = replace(data, row_limits=limits, build_row_counts=None)
     counts = data.indexed_row_counts
     data = replace(
         data,
+        table_entries=entries,
         subset_parts={},
         inherited_values={},
         earlier_row_counts={},
@@ -186,7 +195,8 @@ def _iterate_expected_rows(
         has_token_rows = find_named_format(store, file.name, data.token_files) in TOKEN_FORMATS
         builder = _ExpectedRowBuilder(source, settings, has_token_rows)
         columns = source.columns or data.copied_columns
-        rows = iterate_file_rows(store, file, columns, data.token_files)
+        entry = data.table_entries.get(file.name, NO_TABLE_ENTRY)
+        rows = iterate_file_rows(store, file, columns, data.token_files, data.csv, entry)
         rows = islice(rows, data.row_limits.get(file.name))
         yield from starmap(builder.build_row, enumerate(rows, first_row_id))
 

@@ -1,0 +1,61 @@
+"""Jobs on CSV, Lance, Delta Lake and the Hub are exact through a kill and resizes."""
+
+import csv
+import subprocess
+import sys
+
+import lance
+import pyarrow as pa
+import pytest
+from deltalake import write_deltalake
+
+from exactstream import iterate_bad_rows
+from exactstream.cli import main
+from tests.support.hub_server import REPOSITORY_URL
+
+ROWS = [{"id": i, "text": f'row {i},\n"quoted"', "lang": "ab"[i % 2]} for i in range(900)]
+
+
+def write_csv(directory):
+    directory.mkdir()
+    with (directory / "rows.csv").open("w", newline="", encoding="cp1252") as file:
+        writer = csv.writer(file, delimiter=";")
+        writer.writerows([["número", "text", "lang"], *(row.values() for row in ROWS[:400])])
+        file.write('400;"cut\r\n')
+        writer.writerows(row.values() for row in ROWS[401:])
+
+
+def write_lance(directory):
+    table = lance.write_dataset(pa.Table.from_pylist(ROWS), directory, max_rows_per_file=250)
+    table.delete("id = 400")
+
+
+def write_delta(directory):
+    write_deltalake(directory, pa.Table.from_pylist(ROWS[1:]), partition_by=["lang"])
+
+
+@pytest.mark.parametrize(
+    ("write_data", "is_on_hub"), [(write_csv, False), (write_lance, True), (write_delta, False)]
+)
+def test_job_is_exact(hub, tmp_path, monkeypatch, capsys, write_data, is_on_hub):
+    monkeypatch.chdir(tmp_path)
+    write_data(directory := tmp_path / "data")
+    if is_on_hub:
+        paths = [path for path in directory.rglob("*") if path.is_file()]
+        hub.create_commit({str(path.relative_to(directory)): path.read_bytes() for path in paths})
+    data = REPOSITORY_URL if is_on_hub else "data"
+    options = ["--csv-encoding", "cp1252"] * (write_data is write_csv)
+    assert main(["index", data, "index", "--processes", "1", *options]) == 0
+    command = (
+        "-m exactstream run index --global-batch-size 24 --checkpoint-location job --log-directory "
+        "logs --checkpoint-interval 5 --wait-for-checkpoints --grace-period 0 --workers"
+    )
+    for arguments in ["3 --inject-fault kill:mid-step:13", "2 --elastic --resize 20:1"]:
+        result = subprocess.run(
+            [sys.executable, *command.split(), *arguments.split()], capture_output=True, text=True
+        )
+        assert result.returncode == ("kill" in arguments), result.stderr
+    capsys.readouterr()
+    exit_code = main(["verify", "logs", "--data", data, "--checkpoint-location", "job", *options])
+    assert (exit_code, "899" in (output := capsys.readouterr().out)) == (0, True), output
+    assert [row.row_id for row in iterate_bad_rows("job")] == [400] * (write_data is write_csv)
