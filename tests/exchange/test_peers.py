@@ -7,7 +7,7 @@ import psutil
 import pytest
 
 from exactstream.exchange import peers
-from exactstream.exchange.frames import CorruptFrameError, decode_frame, encode_frame, read_frame
+from exactstream.exchange.frames import CorruptFrameError, decode_frame, encode_frame
 from exactstream.exchange.peers import PeerClient, PeerServer
 
 KEY = b"key"
@@ -128,7 +128,7 @@ def test_silent_and_stalled_consumers_free_their_connections(monkeypatch):
 
     async def open_connection(address, *requests):
         reader, writer = await asyncio.open_connection(*address)
-        nonce = await read_frame(reader, 64, None, b"")
+        nonce = decode_frame(await reader.readexactly(len(encode_frame(bytes(16)))))
         proof = peers._compute_proof(KEY, b"consumer", 0, nonce)
         writer.write(encode_frame(bytes(16) + proof, peers._HANDSHAKE))
         writer.writelines(map(encode_frame, requests))
@@ -163,3 +163,21 @@ def test_failing_accept_is_logged_once_and_retried(monkeypatch, caplog):
     monkeypatch.setattr(socket.socket, "accept", accept_after_errors)
     asyncio.run(send_request())
     assert caplog.text.count("Too many open files") == 1
+
+
+def test_host_name_is_resolved():
+    async def send_request():
+        async with run_server() as (address, _):
+            with closing(PeerClient(KEY)) as client:
+                assert await client.send_request(0, ("localhost", address[1]), b"ab", 0) == b"ba"
+
+    asyncio.run(send_request())
+
+
+def test_request_and_reply_may_exceed_the_socket_buffers():
+    async def send_request(request):
+        async with run_server() as (address, _):
+            with closing(PeerClient(KEY)) as client:
+                assert await client.send_request(0, address, request, 0) == request[::-1]
+
+    asyncio.run(send_request(bytes(range(251)) * 100_000))

@@ -4,7 +4,6 @@ The checksum of a reply also covers its `request`, so a reply that is repeated, 
 lost one, counts as corrupt instead of answering another request.
 """
 
-import asyncio
 import struct
 
 import xxhash
@@ -29,18 +28,16 @@ def decode_frame(frame: bytes, request: bytes = b"") -> bytes:
     return _check_body(frame[HEADER_BYTES:], request, checksum)
 
 
-def get_frame_size(data: bytes | bytearray) -> int:
-    """Return the size of the frame whose header starts `data`, or raise `CorruptFrameError`."""
-    return HEADER_BYTES + _decode_header(bytes(data[:HEADER_BYTES]), MAX_BODY_BYTES)[0]
-
-
-async def read_frame(
-    reader: asyncio.StreamReader, max_body_bytes: int, timeout_seconds: float | None, request: bytes
-) -> bytes:
-    """Return the next body, or raise `OSError`. The timeout restarts whenever data arrives."""
-    header = await _read_bytes(reader, HEADER_BYTES, timeout_seconds)
-    size, checksum = _decode_header(header, max_body_bytes)
-    return _check_body(await _read_bytes(reader, size, timeout_seconds), request, checksum)
+def take_body(buffer: bytearray, request: bytes, max_body_bytes: int) -> bytes | None:
+    """Remove the first frame of `buffer` if it is complete, or raise `CorruptFrameError`."""
+    if len(buffer) < HEADER_BYTES:
+        return None
+    size, checksum = _decode_header(bytes(buffer[:HEADER_BYTES]), max_body_bytes)
+    if len(buffer) < HEADER_BYTES + size:
+        return None
+    body = bytes(memoryview(buffer)[HEADER_BYTES : HEADER_BYTES + size])
+    del buffer[: HEADER_BYTES + size]
+    return _check_body(body, request, checksum)
 
 
 def _compute_checksum(body: bytes, request: bytes) -> int:
@@ -60,16 +57,3 @@ def _check_body(body: bytes, request: bytes, checksum: int) -> bytes:
     if _compute_checksum(body, request) != checksum:
         raise CorruptFrameError("the body of a message has a wrong checksum")
     return body
-
-
-async def _read_bytes(
-    reader: asyncio.StreamReader, size: int, timeout_seconds: float | None
-) -> bytes:
-    parts = []
-    while size:
-        async with asyncio.timeout(timeout_seconds):
-            parts.append(await reader.read(size))
-        if not parts[-1]:
-            raise ConnectionResetError("the peer closed the connection")
-        size -= len(parts[-1])
-    return b"".join(parts)

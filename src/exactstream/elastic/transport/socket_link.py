@@ -117,14 +117,9 @@ class SocketLink(SocketConnection):
         return None
 
     def _take_body(self) -> bytes | None:
-        buffer = self._buffer
-        if len(buffer) < frames.HEADER_BYTES or len(buffer) < (
-            size := frames.get_frame_size(buffer)
-        ):
-            return None
-        body = frames.decode_frame(bytes(buffer[:size]), self._received_count.to_bytes(8))
-        del buffer[:size]
-        self._received_count += 1
+        number = self._received_count.to_bytes(8)
+        body = frames.take_body(self._buffer, number, frames.MAX_BODY_BYTES)
+        self._received_count += body is not None
         return body
 
     def _decode_body(self, body: bytes) -> list[Message]:
