@@ -226,6 +226,59 @@ def test_refusals_at_changes_do_not_count_as_failures(create_job):
         next(loader)
 
 
+def save_with_model(workers):
+    """The first worker saves the model. Return that future, and those of the checkpoint."""
+    model_save = Future()
+    return model_save, [
+        worker.loader.save_checkpoint(
+            after_batch=worker.batch, commit_after=None if index else model_save
+        )
+        for index, worker in enumerate(workers)
+    ]
+
+
+@pytest.mark.parametrize("batch_size", [16, ElasticBatchSize(16)], ids=["fixed", "elastic"])
+def test_checkpoints_commit_although_each_model_save_spans_changes(create_job, batch_size):
+    job = create_job(global_batch_size=batch_size)
+    workers, saves = job.start_workers(3), []
+    for world_size in (1, 3, 2):
+        job.join_group(workers[:world_size])
+        take_row_ids(job, 2)
+        saves.append(save_with_model(job.members))
+    job.join_group(workers)
+    steps, location = take_row_ids(job), job.arguments["checkpoint_location"]
+    assert list_checkpoints(location) == []
+    for model_save, _ in reversed(saves):
+        model_save.set_result(None)
+    checkpoints = [{f.result().checkpoint_id for f in futures}.pop() for _, futures in saves]
+    saved = list_checkpoints(location)
+    assert [(c.step, c.world_size) for c in saved] == [(2, 1), (4, 3), (6, 2)]
+    assert [c.parent_id for c in saved] == [None, *checkpoints[:2]]
+    job.close()
+    job.join_group(job.start_workers(3), 6)
+    assert take_row_ids(job) == steps
+
+
+@pytest.mark.parametrize("change", ["rewind", "saver_leaves", "other_model"])
+def test_checkpoint_is_refused_unless_the_next_group_continues_it(create_job, change):
+    job = create_job(global_batch_size=ElasticBatchSize(16))
+    job.join_group(workers := job.start_workers(3))
+    take_row_ids(job, 4)
+    other_position = job.position
+    job.join_group(workers[:2], 0)
+    take_row_ids(job, 3)
+    model_save, futures = save_with_model(job.members)
+    if change == "saver_leaves":
+        job.join_group(workers[1:])
+    elif change == "rewind":
+        job.join_group(workers, 2)
+    else:
+        job.join_group(workers, 4, position=other_position)
+    model_save.set_result(None)
+    assert all("was refused" in str(future.exception()) for future in futures)
+    assert list_checkpoints(job.arguments["checkpoint_location"]) == []
+
+
 def test_new_launch_joins_at_or_after_the_resumed_checkpoint(create_job):
     job = create_job()
     job.join_group(job.start_workers(2))

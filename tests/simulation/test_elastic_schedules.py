@@ -22,6 +22,7 @@ REQUIRED_STATISTICS = {
     *(f"worker errors: {name}Error" for name in ("Group", "RolledBack", "RunSuperseded")),
     *("launches: with another order", "skipped steps", "ownerships: with another transform"),
     *("rows that only one host rejected", "batches from split servers"),
+    "checkpoints that a later group committed",
 }
 
 

@@ -36,6 +36,7 @@ class CheckpointRequest(NamedTuple):
     lineage_id: str | None = None
     item_number: int = 0
     chunk_start_item: int = 0  # Only of an elastic group.
+    world_size: int | None = None  # That of the group that has reported it, which may have ended.
 
 
 class CheckpointWriter:
@@ -131,7 +132,8 @@ class CheckpointWriter:
         )
         if chunks:
             segment = objects.add_object(f"{BAD_ROW_DIRECTORY}/{checkpoint_id}", chunks)
-        manifest = Manifest(state.phase.order_version, self._world_size, changes, state)
+        world_size = request.world_size or self._world_size
+        manifest = Manifest(state.phase.order_version, world_size, changes, state)
         reference, last_change = add_manifest(objects, checkpoint_id, manifest)
         new_bad_row_count = sum(chunk.row_count + chunk.dropped_row_count for chunk in chunks)
         entry = CheckpointEntry(
@@ -144,7 +146,7 @@ class CheckpointWriter:
             bad_row_count=new_bad_row_count + (parent.bad_row_count if parent else 0),
             skipped_steps=latest.skipped_steps if latest else (),
             run_number=self._start.number,
-            world_size=self._world_size,
+            world_size=world_size,
             global_batch_size=settings.get_batch_size(state.step - 1),
             manifest=reference,
             bad_row_segment=segment,

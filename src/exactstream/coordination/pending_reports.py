@@ -64,6 +64,12 @@ class PendingReports:
         for key in list(self._report_times):
             self._finish_report(key, error)
 
+    def withdraw_dependent(self, error: Exception) -> None:
+        """Refuse the checkpoints with an unfinished `commit_after`, and tell the coordinator."""
+        for key in list(self._dependency_times):
+            self._send_message(DependencyResult(key, str(error)))
+            self._finish_report(key, error)
+
     def abandon_committable(self, cause: str, cutoff_time: float = math.inf) -> None:
         """Stop waiting for the checkpoints that need nothing more from this worker."""
         for key, report_time in list(self._report_times.items()):

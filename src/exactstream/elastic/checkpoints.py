@@ -27,7 +27,7 @@ from exactstream.coordination.messages import (
 from exactstream.coordination.quorum import CheckpointQuorum, PendingCheckpoint
 from exactstream.elastic.audit import GroupAuditor
 from exactstream.elastic.group_log import GroupLog
-from exactstream.elastic.messages import NextBlocks
+from exactstream.elastic.messages import ModelPosition, NextBlocks
 from exactstream.errors import (
     CheckpointLocationLostError,
     GroupError,
@@ -44,6 +44,7 @@ _FENCE_ERRORS = (GroupError, RunSupersededError, RolledBackError, CheckpointLoca
 _TIMER_SECONDS = 0.25
 DISCONNECT_REASON = "its connection was lost before its commit_after finished"
 END_REASON = "the group changed before it was complete"
+REWIND_REASON = "the next group does not continue its model"
 
 logger = logging.getLogger(__name__)
 
@@ -76,6 +77,10 @@ class GroupCheckpoints(CheckpointQuorum):
         submit_task: Runs the methods of `group_log`.
         end_group: Receives `GroupError` if another group has fenced this one. Any other error ends
             the launch, as does an exception of `advance`.
+
+    Attributes:
+        earlier: Those of ended groups, oldest first. This group commits them before its own.
+        is_paused: Set while the next start record is appended, which would refuse a commit.
     """
 
     def __init__(
@@ -94,6 +99,8 @@ class GroupCheckpoints(CheckpointQuorum):
     ) -> None:
         settings = RunSettings(group_log.job, world_size, replica_count)
         super().__init__(settings, timeouts.checkpoint_seconds, send_outcome)
+        self.earlier: list[GroupCheckpoints] = []
+        self.is_paused = False
         self._group_log = group_log
         self._run_number = run_number
         self._get_log = get_log
@@ -101,8 +108,10 @@ class GroupCheckpoints(CheckpointQuorum):
         self._submit_task = submit_task
         self._end_group = end_group
         self._next_blocks = next_blocks or NextBlockTable()
-        self._state: tuple[CheckpointKey, JobState] | None = None  # Of the next commit.
-        self._audited_key: CheckpointKey | None = None
+        self._model_run_numbers = {run_number}  # The groups whose models follow its checkpoints.
+        self._prepared: PendingCheckpoint | None = None  # The next to commit.
+        self._state: JobState | None = None  # That of `_prepared`, once it is read.
+        self._is_state_audited = False
         self._last_item: int | None = None  # That of the last commit, whatever its outcome.
         commit_checkpoints = partial(group_log.commit_checkpoints, run_number)
         self._commits = CommitQueue(commit_checkpoints, submit_task, self._maintain_location)
@@ -115,7 +124,8 @@ class GroupCheckpoints(CheckpointQuorum):
 
     @property
     def is_idle(self) -> bool:
-        return not (self._pending or self._commits.unfinished_count)
+        quorums = (*self.earlier, self)
+        return not any(other._pending or other._commits.unfinished_count for other in quorums)
 
     @property
     def are_samples_stored(self) -> bool:
@@ -123,77 +133,128 @@ class GroupCheckpoints(CheckpointQuorum):
         return self._are_samples_stored or not self._auditor.has_owners  # As at the job's end.
 
     @property
-    def oldest_item(self) -> int | None:
-        """From this position on, the log in memory saves reads."""
-        return min(map(_get_item, self._pending.values()), default=None)
+    def dependent_members(self) -> set[int]:
+        return {index for pending in self._pending.values() for index in pending.dependent_workers}
 
     def handle_message(
         self, member_index: int, message: CursorReport | DependencyResult, now: float
     ) -> None:
         if isinstance(message, DependencyResult):
             self.add_dependency_result(member_index, message)
-        else:
+        elif message.key > self._last_keys.get(member_index, (-1, 0)):  # A reconnect repeats some.
             self.add_report(member_index, message, now)
         if self._has_ended:
-            self.end()
+            self._refuse_unreported()
 
     def close_member(self, member_index: int) -> None:
-        self.close_worker(member_index)
+        """It reports no further checkpoint, but can still send a `DependencyResult`."""
+        self._closed_workers.add(member_index)
+        for key, pending in list(self._pending.items()):
+            if member_index not in pending.reports:
+                self._check_missing_reports(key)
 
-    def disconnect_member(self, member_index: int) -> None:
-        """It sends no `DependencyResult` for its earlier reports, even if it connects again."""
+    def disconnect_member(self, member_index: int, reason: str = DISCONNECT_REASON) -> None:
+        """Refuse the checkpoints that wait for its `DependencyResult`."""
         for key, pending in list(self._pending.items()):
             if member_index in pending.dependent_workers:
-                self.add_dependency_result(member_index, DependencyResult(key, DISCONNECT_REASON))
+                self.add_dependency_result(member_index, DependencyResult(key, reason))
 
     def advance(self, now: float) -> None:
         if self._unsampled_names:
             self._store_samples()
-        if self._pending:
+        if self.earlier:
+            self.earlier = [other for other in self.earlier if not other.is_idle]
+        if self._pending or self.earlier:
             self._commit_checkpoints()
-            if now >= self._timer_time:  # A silent member ends the group instead.
+            if now >= self._timer_time:
                 self._timer_time = now + _TIMER_SECONDS
-                self.check_timeouts(now, lambda _: now)
+                self._check_deadlines(now)
 
     def end(self) -> None:
-        """Commit the checkpoints that wait for nothing, and refuse all others."""
-        if not self._has_ended:
-            with suppress(TooManyBadRowsError):
-                self._commit_checkpoints()
-            self._commits.submit_checkpoints()  # Before the next group's start record.
+        """Refuse the checkpoints that lack a report. `advance` still commits the others."""
         self._has_ended = True
-        for key in sorted(self._pending):
-            self._refuse_checkpoint(key, END_REASON)
+        with suppress(TooManyBadRowsError):
+            self._commit_checkpoints()
+        self._commits.submit_checkpoints()  # Before the next group's start record.
+        self._refuse_unreported()
+
+    def refuse_all(self) -> None:
+        for quorum in (*self.earlier, self):
+            for key in sorted(quorum._pending):
+                quorum._refuse_checkpoint(key, END_REASON)
+
+    def adopt_earlier(
+        self, previous: "GroupCheckpoints", steps: range, position: ModelPosition | None
+    ) -> None:
+        """Take over what `previous` has not committed, if this group's model has passed it.
+
+        `steps` run from the checkpoint that the start record continues to the step of the join.
+        """
+        self.earlier, previous.earlier = [*previous.earlier, previous], []
+        for quorum in self.earlier:
+            is_continued = not self._group_log.job.is_elastic or (
+                position and position.run_number in quorum._model_run_numbers
+            )
+            for key, pending in sorted(quorum._pending.items()):
+                is_joined = position and (position.step, position.item_number) == (
+                    key[0],
+                    _get_item(pending),
+                )
+                if not (steps.start <= key[0] <= steps.stop and (is_continued or is_joined)):
+                    quorum._refuse_checkpoint(key, REWIND_REASON)
+            quorum._model_run_numbers.add(self._run_number)
+
+    def _refuse_unreported(self) -> None:
+        for key, pending in sorted(self._pending.items()):
+            if len(pending.reports) < self._settings.worker_count:
+                self._refuse_checkpoint(key, END_REASON)
+
+    def _check_deadlines(self, now: float) -> None:
+        follows_dependency = False
+        for quorum in (*self.earlier, self):
+            for pending in quorum._pending.values() if follows_dependency else ():
+                if len(pending.reports) == quorum._settings.worker_count:
+                    pending.deadline = now + self._timeout_seconds
+            quorum.check_timeouts(now, lambda _: now)  # A silent member ends the group instead.
+            follows_dependency |= quorum.awaits_dependency
 
     def _commit_checkpoints(self) -> None:
-        for key, pending in self._iterate_complete():
-            item_number, log = _get_item(pending), self._get_log()
-            if not pending.are_reports_checked:
-                if item_number > log.head_item:
+        for quorum in () if self.is_paused else (*self.earlier, self):
+            for key, pending in quorum._iterate_complete():
+                if pending is not self._prepared:
+                    if _get_item(pending) > self._get_log().head_item:
+                        return
+                    if quorum._refuse_deviating(key):
+                        continue
+                    self._prepare_state(quorum, key, pending)
+                if not (self._state and self._audit_state(self._state)):
                     return
-                pending.are_reports_checked = True
-                if self._refuse_deviating(key):
-                    continue
-                if item_number >= log.start_item:
-                    self._state = key, log.create_state(item_number, key[0])
-                else:
-                    task = partial(self._group_log.read_state, item_number, key[0])
-                    self._submit_task(task, partial(self._finish_reading, key))
-            if not (self._state and self._state[0] == key and self._audit_state(*self._state)):
+                del quorum._pending[key]
+                self._commit_state(quorum, key, self._state, pending.reports[0])
+            if quorum._pending:
                 return
-            del self._pending[key]
-            self._commit_state(key, self._state[1], pending.reports[0])
 
-    def _finish_reading(self, key: CheckpointKey, future: Future[JobState]) -> None:
-        if key in self._pending and (error := future.exception()):
-            self._refuse_checkpoint(key, format_message(error))
-        elif key in self._pending:
-            self._state = key, future.result()
+    def _prepare_state(
+        self, quorum: "GroupCheckpoints", key: CheckpointKey, pending: PendingCheckpoint
+    ) -> None:
+        def finish_reading(future: Future[JobState]) -> None:
+            if (error := future.exception()) and key in quorum._pending:
+                quorum._refuse_checkpoint(key, format_message(error))
+            elif not error and pending is self._prepared:
+                self._state = future.result()
 
-    def _audit_state(self, key: CheckpointKey, state: JobState) -> bool:
+        item_number, log = _get_item(pending), self._get_log()
+        self._prepared, self._state, self._is_state_audited = pending, None, False
+        if item_number >= log.start_item:
+            self._state = log.create_state(item_number, key[0])
+        else:
+            task = partial(self._group_log.read_state, item_number, key[0])
+            self._submit_task(task, finish_reading)
+
+    def _audit_state(self, state: JobState) -> bool:
         """Return whether the transform's checks allow the commit. Raise if they never will."""
-        if key != self._audited_key:
-            self._audited_key = key
+        if not self._is_state_audited:
+            self._is_state_audited = True
             sources = zip(state.phase.sources, state.cursors, state.bad_row_counts, strict=True)
             for source, cursors, bad_row_count in sources:
                 name, position_count = source.settings.name, sum(cursors.cursors)
@@ -201,7 +262,9 @@ class GroupCheckpoints(CheckpointQuorum):
         # After the job's end, no new ownership starts that could answer a probe.
         return self._auditor.allows_commit or (state.has_ended and not self._auditor.has_owners)
 
-    def _commit_state(self, key: CheckpointKey, state: JobState, report: CursorReport) -> None:
+    def _commit_state(
+        self, quorum: "GroupCheckpoints", key: CheckpointKey, state: JobState, report: CursorReport
+    ) -> None:
         item_number, log = report.slot, self._get_log()
         start_item, rows = item_number, []
         if self._last_item is not None and item_number >= log.start_item:
@@ -220,14 +283,22 @@ class GroupCheckpoints(CheckpointQuorum):
         )
         chunks = encode_bad_rows(rows)
         request = CheckpointRequest(
-            state, report.metadata_json, chunks, log.lineage_id, item_number, start_item
+            state,
+            report.metadata_json,
+            chunks,
+            log.lineage_id,
+            item_number,
+            start_item,
+            quorum._settings.world_size,
         )
-        self._commits.add_checkpoint(key, request, self._finish_commit)
+        self._commits.add_checkpoint(key, request, partial(self._finish_commit, quorum))
 
-    def _finish_commit(self, key: CheckpointKey, result: CheckpointEntry | BaseException) -> None:
+    def _finish_commit(
+        self, quorum: CheckpointQuorum, key: CheckpointKey, result: CheckpointEntry | BaseException
+    ) -> None:
         if isinstance(result, _FENCE_ERRORS):
             self._end_group(result)
-        self.report_commit(key, result)
+        quorum.report_commit(key, result)
 
     def _maintain_location(self) -> None:
         task = partial(self._group_log.maintain_location, self._run_number)

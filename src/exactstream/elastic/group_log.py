@@ -52,6 +52,7 @@ _CACHED_START_COUNT = 16
 class GroupRecord(NamedTuple):
     run_number: int
     is_continuation: bool  # Whether the previous run is also this coordinator's.
+    resumed_step: int  # That of `StartRecord.resumed`.
 
 
 def _find_first_step(entry: CheckpointEntry | None) -> int:
@@ -189,7 +190,7 @@ class GroupLog(LogUser):
         self._writer = CheckpointWriter(
             self.store, self._reader, record, world_size, [], self._segment_summary
         )
-        return GroupRecord(record.number, is_continuation)
+        return GroupRecord(record.number, is_continuation, _get_step(record.resumed))
 
     def read_state(self, item_number: int, step: int) -> JobState:
         """Return `StepLog.create_state` for a position that is no longer in memory."""

@@ -300,9 +300,13 @@ class MemberSession:
             if membership.plans:
                 self._item_number = membership.plans.position.item_number
         ids = {coordinators.leader_id, coordinators.hosted_id}
-        ids.update(earlier.coordinator_id for earlier in self._earlier_memberships)
+        replaced_ids = {m.coordinator_id for m in self._earlier_memberships} - {
+            coordinators.leader_id
+        }
         for coordinator_id, entry in coordinators.links.items():
-            if (self._join or coordinator_id in ids) and now - entry.ping_time >= interval:
+            if coordinator_id in replaced_ids and now - entry.ping_time >= _URGENT_PING_SECONDS:
+                entry.send_ping(self._create_ping(), now)  # Its silence ends the wait for outcomes.
+            elif (self._join or coordinator_id in ids) and now - entry.ping_time >= interval:
                 if self._join or self.own_stall or entry.needs_ping:
                     entry.send_ping(self._create_ping(), now)
                 entry.ping_time, entry.has_sent, entry.has_received = now, False, False

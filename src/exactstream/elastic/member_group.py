@@ -83,8 +83,9 @@ class Membership:
         self._listener = listener
         self._coordinators = coordinators
         self._reports = PendingReports(self._send_report, timeouts, listener.finish_checkpoint)
-        # None while the coordinator knows the worker's connection as that of a member.
-        self._held_reports: list[CursorReport | DependencyResult] | None = []
+        self._is_admitted = False  # Whether the coordinator knows the connection as a member's.
+        # What a new connection must repeat, since no outcome shows that it has arrived.
+        self._unanswered_reports: list[CursorReport | DependencyResult] = []
         self._stop_proposal: StopProposal | None = None
 
     @property
@@ -98,7 +99,7 @@ class Membership:
     @property
     def is_interrupted(self) -> bool:
         """Whether a checkpoint that fails now does so because of a change or a lost coordinator."""
-        return self.error is not None or self._held_reports is not None
+        return self.error is not None or not self._is_admitted
 
     def record_consumption(self, position: Position, now: float) -> None:
         if self.plans and not self.error:
@@ -128,7 +129,7 @@ class Membership:
     def handle_start(
         self, start: GroupStart, depth: FetchDepth, fetcher: Fetcher, now: float
     ) -> None:
-        self.start, self.receive_time, self._held_reports = start, now, None
+        self.start, self.receive_time, self._is_admitted = start, now, True
         self.plans = PlanQueue(start.position, depth, fetcher, self._listener, self._send_request)
         self._listener.start_group(start)
         if self._listener.stop_participant.is_requested:
@@ -137,6 +138,7 @@ class Membership:
     def handle_event(self, event: GroupEvent, now: float) -> None:
         message = event.message
         if isinstance(message, CheckpointOutcome):
+            self._unanswered_reports = [r for r in self._unanswered_reports if r.key > message.key]
             self._reports.handle_outcome(message, now)
         elif isinstance(message, MemberPlans) and self.plans:
             self.plans.add_plans(message)
@@ -149,13 +151,13 @@ class Membership:
 
     def handle_disconnect(self, reason: str) -> None:
         """An outcome may be lost with the link, and none is sent again."""
-        if self._held_reports is None:
-            self._held_reports = []
+        if self._is_admitted:
+            self._is_admitted = False
             self._abandon_reports(f"the connection to the coordinator was lost ({reason})")
 
     def handle_reconnect(self) -> None:
-        held_reports, self._held_reports = self._held_reports or [], None
-        for report in held_reports:
+        self._is_admitted = True
+        for report in self._unanswered_reports:
             self._send_request(report)
         if self.plans:
             self.plans.repeat_requests()
@@ -188,7 +190,7 @@ class Membership:
             self.plans.close()
         stop_error = None if isinstance(error, GroupError) else error
         self._listener.stop_participant.set_decision(None, stop_error)
-        if self._held_reports is not None:
+        if not self._is_admitted:
             self._reports.refuse_all(_create_refusal(error))
 
     def close(self, error: Exception) -> None:
@@ -197,16 +199,14 @@ class Membership:
 
     def _abandon_reports(self, cause: str) -> None:
         self._reports.abandon_committable(cause)
-        self._reports.refuse_all(_create_refusal(GroupError(cause)))
+        self._reports.withdraw_dependent(_create_refusal(GroupError(cause)))
 
     def _send_report(self, message: CursorReport | DependencyResult) -> None:
-        if self._held_reports is None:
-            self._send_request(message)
-        else:
-            self._held_reports.append(message)
+        self._unanswered_reports.append(message)
+        self._send_request(message)
 
     def _send_request(self, message: Any) -> None:
-        if self.start and self._held_reports is None:
+        if self.start and self._is_admitted:
             request = GroupRequest(self.start.run_number, message)
             self._coordinators.send_message(self.start.coordinator_id, request)
 

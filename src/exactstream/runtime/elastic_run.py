@@ -119,6 +119,7 @@ class ElasticRun(BaseRun):
 
     def join_group(self, request: JoinRequest) -> GroupDelivery:
         """Return once the group has started."""
+        self.saver.wait_for_reports(self.lifecycle.check_running)  # The join would refuse them.
         group, previous = GroupDelivery(request, self._context), self.group
         try:
             self.group = group

@@ -27,6 +27,7 @@ from exactstream.threads import DaemonThreadPool, disable_wakeup_preemption
 
 _MAX_CONSECUTIVE_FAILURES = 3
 _MAX_PENDING_COUNT = 64  # Two commits save them all, before the checkpoint of a preemption.
+_REPORT_POLL_SECONDS = 0.001
 _RESUME_BLOCKS_COUNT = 32  # A pipeline sends up to 12 ahead of the consumer.
 
 logger = logging.getLogger(__name__)
@@ -79,6 +80,7 @@ class _SaveRequest:
     commit_after: Future[Any] | None
     start_time: float
     future: _ObservableFuture
+    is_reported: bool = False
 
 
 def _get_sort_key(boundary: StepBoundary) -> tuple[int, int, int]:
@@ -184,6 +186,12 @@ class CheckpointSaver:
                 f"{_MAX_CONSECUTIVE_FAILURES} checkpoints in a row failed; the last: {failures[-1]}"
             )
 
+    def wait_for_reports(self, check_running: Callable[[], None]) -> None:
+        """Return once the sender has the report of every call."""
+        while (request := self._last_request) and not request.is_reported:
+            check_running()
+            time.sleep(_REPORT_POLL_SECONDS)
+
     def wait_for_outcomes(self, timeout_seconds: float | None) -> BaseException | None:
         """Wait for all checkpoints. Return the last one's error if nobody has seen it."""
         wait(list(self._recent_futures), timeout_seconds)
@@ -216,6 +224,7 @@ class CheckpointSaver:
         disable_wakeup_preemption()
         while request := self._unreported_requests.get():
             self._report_checkpoint(request)
+            request.is_reported = True
             if not self._spare_futures:
                 self._spare_futures.append(_ObservableFuture())
         self._callback_thread.submit_task(self._abandon_requests)

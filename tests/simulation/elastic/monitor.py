@@ -327,10 +327,28 @@ class Monitor:
         self._simulation.statistics["skipped steps: with ElasticBatchSize"] += 1
         return order.run.list_item_rows(order.items[start : start + count])
 
+    def _check_later_groups(self, group, model):
+        """A later group may commit a checkpoint only if it and all between continue that model."""
+        self._simulation.statistics["checkpoints that a later group committed"] += 1
+        for number in (number for number in self._starts if number > group.run_number):
+            is_same_launch = self._starts[number][0] is group.launch
+            check_condition(is_same_launch, "promise 9: another launch committed a checkpoint")
+            is_passed = read_record(self, number).group.step >= model.step
+            check_condition(is_passed, "promise 9: a checkpoint was committed after a rewind")
+        for later in self._simulation.groups if model.order.job.is_elastic else ():
+            ancestor = later.models[0]
+            while ancestor.parent and ancestor.step > model.step:
+                ancestor = ancestor.parent
+            if later.run_number > group.run_number and ancestor.step == model.step:
+                check_equal(ancestor.item_count, model.item_count, "promise 9: a continued model")
+
     def _apply_commit(self, entry):
         group_number, count, model_index = json.loads(entry.metadata_json)
         group, key = self._simulation.groups[group_number], (entry.step, count)
-        check_equal(group.run_number, self._run_number, "promise 9: the group that commits")
+        check_equal(entry.run_number, self._run_number, "promise 9: the group that commits")
+        check_equal(entry.world_size, group.world_size, "a checkpoint's world_size")
+        if group.run_number != self._run_number:
+            self._check_later_groups(group, group.models[model_index])
         check_equal(len(group.reporters[key]), len(group.members), "promise 5: the reports")
         check_condition(key not in group.refused_keys, "promise 5: a refused checkpoint was stored")
         is_ordered = all(earlier_key < key for earlier_key in group.entries)

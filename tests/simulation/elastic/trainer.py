@@ -11,7 +11,7 @@ from exactstream.elastic.member_group import JoinRequest
 from exactstream.elastic.messages import ModelPosition, Position
 from tests.simulation.monitor import check_condition, check_equal
 
-_OUTCOME_SECONDS = 6  # Two ping intervals of 2 s, 1 s without an answer, and a margin.
+_OUTCOME_SECONDS = 4
 
 
 class Group:

@@ -76,9 +76,10 @@ class Group:
         self.first_position = position
         if position.step != join.step:
             self.first_position = Position(position.lineage_id, join.step, UNKNOWN_ITEM)
-        self._group_id, self._timeout_seconds = join.group_id, join.timeout_seconds
+        self._group_id, self.timeout_seconds = join.group_id, join.timeout_seconds
         self._all_members = dict(members)  # Also those that have left.
         self._indices = {worker.worker_id: index for index, worker in members.items()}
+        self._all_indices = dict(self._indices)
         self._leave_times = dict.fromkeys(self.settings.list_missing_workers(members), now)
         self._cutter = StepCutter(
             job,
@@ -139,6 +140,24 @@ class Group:
             self._held_reports.append((index, message))
             self._pass_reports(now)
 
+    def add_late_result(self, worker: Worker, result: DependencyResult, now: float) -> None:
+        """The worker has left the group, or the group has ended."""
+        if (index := self._all_indices.get(worker.worker_id)) is not None:
+            self.handle_message(index, result, now)
+
+    def list_dependent_workers(self) -> list[Worker]:
+        return [self._all_members[index] for index in sorted(self.checkpoints.dependent_members)]
+
+    def refuse_dependencies(self, worker: Worker, reason: str = DISCONNECT_REASON) -> None:
+        """Stop waiting for the worker's `commit_after` futures."""
+        if (index := self._all_indices.get(worker.worker_id)) is not None:
+            self.checkpoints.disconnect_member(index, reason)
+            self._held_reports += [
+                (index, DependencyResult(report.key, reason))
+                for sender, report in self._held_reports
+                if sender == index and isinstance(report, CursorReport) and report.has_dependency
+            ]
+
     def can_readmit(self, worker: Worker) -> bool:
         return self._indices.get(worker.worker_id, -1) in self._leave_times
 
@@ -168,17 +187,11 @@ class Group:
         if worker.is_connected or worker.is_closing:
             del self._indices[worker.worker_id]
             self._close_member(index)
-        else:
-            self.checkpoints.disconnect_member(index)
-            self._held_reports += [
-                (index, DependencyResult(report.key, DISCONNECT_REASON))
-                for sender, report in self._held_reports
-                if sender == index and isinstance(report, CursorReport) and report.has_dependency
-            ]
 
     def add_farewell(self, index: int, step: int) -> None:
         """Dismiss the member once the others no longer need it for the steps before `step`."""
         self._farewell_steps[index] = self._final_steps[index] = step
+        self.refuse_dependencies(self.members[index], "it closed before its commit_after finished")
         self._close_member(index)
         if step > self._requested_receipt_step:
             self._requested_receipt_step = step
@@ -220,19 +233,19 @@ class Group:
                     broadcast_message(self.production.dealer.servers, Dismissal())
 
     def find_timeout(self, now: float) -> Exception | None:
-        cutoff_time = now - self._timeout_seconds
+        cutoff_time = now - self.timeout_seconds
         missing = [index for index, left in self._leave_times.items() if left < cutoff_time]
         missing += (i for i, worker in self.members.items() if worker.receive_time < cutoff_time)
         if missing:
             return GroupError(
                 f"group {self._group_id!r} has lacked {self.settings.describe_workers(missing)} "
-                f"for timeout_seconds={self._timeout_seconds:g}"
+                f"for timeout_seconds={self.timeout_seconds:g}"
             )
         timeout = self._stop_collector.find_timeout(now)
         return GroupError(str(timeout)) if timeout else None
 
     def has_live_member(self, now: float) -> bool:
-        cutoff_time = now - self._timeout_seconds
+        cutoff_time = now - self.timeout_seconds
         return any(
             worker.is_connected and not worker.is_closing and worker.receive_time >= cutoff_time
             for worker in self._all_members.values()
@@ -289,6 +302,7 @@ class Group:
         for index, report in self._held_reports:
             if isinstance(report, CursorReport):
                 self.send_outcome(index, create_refusal(report.key, END_REASON))
+        self._held_reports.clear()
 
     def _close_member(self, index: int) -> None:
         self.stream.consumed_steps.pop(index, None)

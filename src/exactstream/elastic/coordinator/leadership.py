@@ -13,12 +13,19 @@ from msgspec.structs import replace
 from exactstream.checkpoint.resumption import ResumePoint
 from exactstream.checkpoint.status import STATUS_SECONDS, RunStatus, write_run_status
 from exactstream.coordination.log_writer import SubmitTask
-from exactstream.coordination.messages import CursorReport, ErrorDescription, Liveness, RunSettings
+from exactstream.coordination.messages import (
+    CursorReport,
+    DependencyResult,
+    ErrorDescription,
+    Liveness,
+    RunSettings,
+)
 from exactstream.coordination.quorum import create_refusal
 from exactstream.elastic.checkpoints import END_REASON, GroupCheckpoints
 from exactstream.elastic.coordinator.group import Group
 from exactstream.elastic.coordinator.group_start import GroupStarter, refuse_other_settings
 from exactstream.elastic.coordinator.log_replica import LogReplica
+from exactstream.elastic.coordinator.open_checkpoints import OpenCheckpoints
 from exactstream.elastic.coordinator.production import Production
 from exactstream.elastic.coordinator.split_servers import SplitServers
 from exactstream.elastic.coordinator.standbys import Standbys
@@ -95,6 +102,7 @@ class Leadership:
         self._starter: GroupStarter | None = None
         self._standbys = Standbys(coordinator_id)
         self._last_group: Group | None = None
+        self._open_checkpoints = OpenCheckpoints()
         self._run_numbers: set[int] = set()  # Of all groups that it has led.
         self._end_error: BaseException | None = None  # Of `_last_group`.
         self._host_item = 0  # The latest position that a worker has reported.
@@ -120,6 +128,10 @@ class Leadership:
             elif isinstance(message, GroupRequest):
                 if group and index is not None and message.run_number == group.run_number:
                     group.handle_message(index, message.message, now)
+                elif isinstance(message.message, DependencyResult):
+                    self._open_checkpoints.add_result(
+                        worker, message.run_number, message.message, now
+                    )
                 elif isinstance(message.message, CursorReport):
                     refusal = create_refusal(message.message.key, END_REASON)
                     worker.link.send_message(GroupEvent(message.run_number, refusal))
@@ -142,6 +154,7 @@ class Leadership:
 
     def remove_worker(self, worker: Worker, now: float) -> None:
         self.remove_member(worker, now)
+        self._open_checkpoints.remove_worker(worker)
         self.servers.remove_worker(worker)
         if self.production:
             if self.group and worker.heartbeat and self.production.table.list_ownerships(worker):
@@ -185,6 +198,11 @@ class Leadership:
                 production.advance(
                     now, is_awaited=bool(self.group and self.group.stream.is_blocked)
                 )
+            else:
+                self._open_checkpoints.refuse_all()
+            self._open_checkpoints.advance(
+                now, has_group=bool(self.group), is_starting=bool(self._starter)
+            )
             has_work = bool(self.group and self.group.advance(now))
             if self.group:
                 self.group.dismiss_members(self._coordinator_id, now)
@@ -277,6 +295,7 @@ class Leadership:
                 self._workers.values(), GroupEnd(0, ErrorDescription.from_error(error))
             )
             self._end_group(error)
+            self._open_checkpoints.refuse_all()
 
     def _read_launch(self) -> None:
         self._launch, self._is_reading_launch = None, True
@@ -405,6 +424,10 @@ class Leadership:
             partial(self._fail_group, run_number),
             production.next_blocks,
         )
+        if is_takeover:
+            self._open_checkpoints.refuse_all()
+        steps = range(starter.record.result().resumed_step, join.step)
+        self._open_checkpoints.add_group(group, steps, starter.group.position)
         logged_item = production.log.head_item if is_takeover else None
         for worker in members.values():
             assert worker.join
