@@ -16,6 +16,7 @@ from exactstream import (
     list_checkpoints,
     roll_back_to_checkpoint,
 )
+from exactstream.checkpoint.log import read_last_record
 from exactstream.errors import (
     CheckpointError,
     ConfigurationError,
@@ -24,6 +25,7 @@ from exactstream.errors import (
     RunSupersededError,
     TransformError,
 )
+from exactstream.storage import open_store
 from tests.support.balanced_jobs import (
     IN_TRAINER,
     PACKING,
@@ -32,6 +34,7 @@ from tests.support.balanced_jobs import (
     tokenize_row,
 )
 from tests.support.elastic_jobs import describe_batch
+from tests.support.loader_jobs import create_corpus
 
 PACKED = {"packing": PACKING, "transform": tokenize_row, "options": IN_TRAINER}
 VARIANTS = {
@@ -427,6 +430,36 @@ def test_position_after_skipped_steps_that_end_an_epoch_is_accepted(create_job):
     job.join_group(workers[::-1])
     job.step = 6
     job.train()
+
+
+def reject_last_rows(row):
+    return 1 // (row["id"] < 16)
+
+
+@pytest.mark.parametrize("is_rejoined", [False, True])
+def test_final_checkpoint_follows_an_epoch_without_items(create_job, tmp_path, is_rejoined):
+    index_location = create_corpus(tmp_path / "small", 20)
+    job = create_job(
+        index_location=index_location, max_bad_row_fraction=0.5, shuffle=False, split_count=1
+    )
+    job.join_group(job.start_workers(1))
+    job.take_step()
+    job.call_members("save")
+    job.close()
+    workers = job.start_workers(
+        2,
+        transform=reject_last_rows,
+        transform_version="2",
+        accepted_transform_versions=[None],
+        options=IN_TRAINER,
+    )
+    for members in [workers, workers[:1]][: 1 + is_rejoined]:
+        job.join_group(members)
+        assert job.take_step() is None
+    job.call_members("save")
+    location = job.arguments["checkpoint_location"]
+    assert len(list(iterate_bad_rows(location))) == 4
+    assert read_last_record(open_store(location)).latest.has_ended
 
 
 def test_stop_request_outlasts_a_change(create_job):

@@ -69,15 +69,3 @@ def test_seed_replays_the_same_events_in_another_process(pytestconfig):
 def test_schedule_that_found_a_bug(seed):
     """Each fails without its fix only as long as no change of the protocol shifts its schedule."""
     assert run_schedules([seed], ElasticSimulation).failures == []
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
-@pytest.mark.parametrize(
-    "seed",
-    [
-        pytest.param(221_548, id="final_checkpoint_precedes_an_empty_epoch"),
-    ],
-)
-def test_schedule_with_a_known_issue(seed):
-    """A change of the protocol can shift a schedule. Find another seed unless the bug is fixed."""
-    assert run_schedules([seed], ElasticSimulation).failures == []

@@ -109,9 +109,14 @@ def run_logged_job(job):
             break
         state, first = job.save_checkpoint(), steps[0]
         (stop_item,) = {step.boundary.item_number for step in steps}
-        if stop_item == start_item:  # An epoch without items has no position of its own.
+        if stop_item == start_item:  # Only the last epoch has a position without items.
+            assert not state.has_ended or log.end_item == stop_item
             continue
         assert describe_state(log.create_state(stop_item, state.step)) == describe_state(state)
+        if state.has_ended and log.last_span.follows_end_item:
+            listed = [(i % len(steps), row) for i, row in log.list_bad_rows(0, stop_item)]
+            assert (Counter(listed), log.end_item) == (job.listed_rows, stop_item)
+            return state, items
         assert log.find_step_item(state.step) == stop_item
         if first.global_item_count:
             assert log.find_step_item(first.step) == start_item

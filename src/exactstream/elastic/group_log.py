@@ -205,7 +205,7 @@ class GroupLog(LogUser):
             self.write_file_tables()
             parent = (last := writer.records.last).latest
             if not (parent and parent.run_number == run_number):
-                parent = self._prepare_first_commit(writer)
+                parent = self._prepare_first_commit(writer, requests[0].item_number)
             start_item, completed = self._get_item(parent), list[CheckpointRequest]()
             for request in requests:
                 abandoned = [] if completed else self._list_abandoned(last, parent)
@@ -463,11 +463,13 @@ class GroupLog(LogUser):
         """A checkpoint of another lineage is the origin of this one."""
         return entry.item_number if entry and entry.lineage_id == self._lineage_id else 0
 
-    def _prepare_first_commit(self, writer: CheckpointWriter) -> CheckpointEntry | None:
+    def _prepare_first_commit(
+        self, writer: CheckpointWriter, item_number: int
+    ) -> CheckpointEntry | None:
         """Return the parent. The reads for it are not on the path of a join."""
         start = self._fence.start
         assert start and start.group and start.settings
-        parent, changes = self._find_ancestor(start.resumed, start.group.step), []
+        parent, changes = self._find_ancestor(start.resumed, start.group.step, item_number), []
         step = parent.step if parent else 0
         if start.latest:
             manifest = read_manifest(self.store, start.latest)

@@ -3,6 +3,9 @@
 An *item number* counts the items of all splits since the origin of the lineage. A *position* is a
 number of consumed items. The schedule gives each item its slot and source, so an item that consumes
 exactly one whole row needs no record.
+
+If a job's last epoch has no item, an *end item* follows. It has no slot and is in no step. It gives
+the end of the job a position of its own, and the rows that the epoch has passed an item number.
 """
 
 from bisect import bisect_left
@@ -118,6 +121,7 @@ class ItemRecorder:
         self._later_changes = ItemChanges()  # Removed from `_parts`, but not yet in a step.
         self._pass_ends: list[tuple[int, int, list[tuple[int, BadRow]]]] = []
         self._item_numbers = self._checksums = EMPTY_INTEGERS  # Of the own items in no step.
+        self._has_open_epoch = False  # Whether it has built a step that does not end its epoch.
 
     def add_items(
         self,
@@ -155,6 +159,11 @@ class ItemRecorder:
         """Add the rows after the last items of a pass. Each bad row has its split ID."""
         self._pass_ends.append((source_index, filtered_count, bad_rows))
 
+    def end_job(self) -> None:
+        """Call this before the job's last `finish_step`."""
+        if self._assembled_item == self.stop_item and not self._has_open_epoch:
+            self._assembled_item += 1
+
     def finish_step(self, step: Step, pending_item_count: int) -> None:
         """Set the step's item number and checksums. `pending_item_count` items follow it."""
         stop_item = self._assembled_item - pending_item_count
@@ -167,7 +176,7 @@ class ItemRecorder:
             self._item_numbers = self._item_numbers[count:]
             self._checksums = self._checksums[count:]
         step.boundary = step.boundary._replace(item_number=stop_item)
-        self.stop_item = stop_item
+        self.stop_item, self._has_open_epoch = stop_item, not step.is_last_in_epoch
 
     def take_report(self) -> SlotReport | None:
         """Return the report of the steps that were built since the last call."""

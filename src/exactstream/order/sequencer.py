@@ -427,6 +427,8 @@ class Sequencer:
         epoch = get_job_epoch(self._settings, phase)
         if self.is_finished or epoch != get_job_epoch(self._settings, old_phase):
             slot = self.assembled_round * self.split_count
+            if self._recorder and self.is_finished:
+                self._recorder.end_job()
             self.builder.end_epoch(epoch, slot, self.queues.create_snapshot(), self._phase_index)
         else:
             self.builder.build_steps(self._get_min_remaining_item_count())

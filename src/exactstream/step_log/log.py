@@ -71,6 +71,7 @@ class StepLog:
         self.base_state = replace(state, resume_blocks={}, sequence_checksum=None)
         self.settings = apply_targets(settings)
         self._spans = [PhaseSpan(index, state.phase, state.split_count, item_number, state.slot)]
+        self._spans[0].epoch_first_item = snapshot.epoch_start[0]
         self._epoch_starts = [snapshot.epoch_start]  # Each has an item number and a step.
         self._changes: list[tuple[int, ItemChanges]] = []  # Each segment's, with its `stop_item`.
         fields = [(c.cursors, c.token_offsets, c.list_token_checksums()) for c in state.cursors]
@@ -202,6 +203,11 @@ class StepLog:
         parts = [span.get_slots(items.start, items.stop) for span, items in spans if items]
         return np.concatenate([EMPTY_INTEGERS, *parts])
 
+    def find_stop_slot(self, item_number: int) -> int:
+        """Return the slot after the item before this position, or 0 if memory has no such item."""
+        slots = self.get_slots(max(self.start_item, item_number - 2), item_number)
+        return slots.item(-1) + 1 if len(slots) else 0  # One of the two can be the end item.
+
     def get_checksums(self, start_item: int, stop_item: int) -> IntArray:
         """Return the `compute_item_checksums` of these items."""
         self._check_range(start_item, stop_item)
@@ -212,7 +218,8 @@ class StepLog:
             count = min(stop_item, following.item_number) - state.item_number
             if state.checksums is None or len(state.checksums) < count:
                 found = self.list_items(state.item_number, following.item_number)
-                state.checksums = np.concatenate([self._hash_items(items) for _, items in found])
+                hashed = (self._hash_items(items) for _, items in found)
+                state.checksums = np.concatenate([EMPTY_INTEGERS, *hashed])
             parts.append(state.checksums[start_item - state.item_number : count])
             start_item = state.item_number + count
         return np.concatenate(parts)
@@ -280,7 +287,9 @@ class StepLog:
         for logged in phases:
             self._spans.append(span := self._spans[-1].create_successor(logged, self.settings))
             first_item, step = self._epoch_starts[-1]
-            if span.follows_epoch and (item_count := span.first_item - first_item):
+            if span.follows_epoch and (
+                item_count := span.first_item - span.follows_end_item - first_item
+            ):
                 step = self._skip_items(step, item_count, is_rounded_up=not self.settings.drop_last)
                 self._epoch_starts.append((span.first_item, step))
 
@@ -303,8 +312,10 @@ class StepLog:
             self.find_phase_index(n) - self._spans[0].index for n in (start_item, stop_item)
         )
         for offset in range(start, stop + 1):
-            span = self._spans[offset]
-            next_item = self._spans[offset + 1].first_item if offset < stop else stop_item
+            span, next_item = self._spans[offset], stop_item
+            if offset < stop:
+                following = self._spans[offset + 1]
+                next_item = following.first_item - following.follows_end_item
             yield span, range(max(start_item, span.first_item), next_item)
 
     def _advance_state(

@@ -46,6 +46,9 @@ def cut_step(log: StepLog, job: JobSettings, position: Position) -> StepExtent |
     omitted_steps = log.base_state.omitted_steps
     step = get_next_step(omitted_steps, position.step)
     epoch, epoch_stop = log.find_epoch(start)
+    if start + 1 == log.end_item and log.last_span.follows_end_item:
+        end = Position(log.lineage_id, position.step, start + 1)
+        return StepExtent(step, epoch, start, start, True, range(0), end)
     stop = start + job.get_batch_size(step)
     next_count = get_min_item_count(job, get_next_step(omitted_steps, step + 1))
     if stop + next_count <= (log.head_item + 1 if epoch_stop is None else epoch_stop):

@@ -40,6 +40,8 @@ class PhaseSpan:
     Attributes:
         logged: None if the span starts at a snapshot, which can lie inside its phase.
         follows_epoch: Whether a job epoch ends where the span starts.
+        epoch_first_item: The first item of its job epoch, or the origin.
+        follows_end_item: Whether the item before `first_item` is the end item.
     """
 
     index: int
@@ -49,6 +51,8 @@ class PhaseSpan:
     first_slot: int
     logged: LoggedPhase | None = None
     follows_epoch: bool = False
+    epoch_first_item: int = 0
+    follows_end_item: bool = False
 
     @cached_property
     def schedule(self) -> Schedule:
@@ -66,14 +70,21 @@ class PhaseSpan:
         if logged.index != self.index + 1:
             raise ValueError(f"phase {logged.index} does not follow phase {self.index}")
         has_other_epoch = get_job_epoch(settings, phase) != get_job_epoch(settings, self.phase)
+        has_ended, first_item = (
+            not compute_shares(phase.sources),
+            self.find_round_item(phase.first_round),
+        )
+        follows_end_item = has_ended and first_item == self.epoch_first_item
         return PhaseSpan(
             logged.index,
             phase,
             split_count,
-            self.find_round_item(phase.first_round),
+            first_item + follows_end_item,
             phase.first_round * split_count,
             logged,
-            has_other_epoch or not compute_shares(phase.sources),
+            has_other_epoch or has_ended,
+            first_item if has_other_epoch else self.epoch_first_item,
+            follows_end_item,
         )
 
     def get_slots(self, start_item: int, stop_item: int) -> IntArray:

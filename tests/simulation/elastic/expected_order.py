@@ -18,6 +18,7 @@ class Model(NamedTuple):
     position: object = None  # The loader's `next_position`, which the oracle does not interpret.
     parent: "Model | None" = None
     batch_size: int = 0  # Of the step after `parent`.
+    has_ended: bool = False  # Whether the loader has returned the end of the data since.
 
 
 class ExpectedOrder:
@@ -46,7 +47,9 @@ class ExpectedOrder:
             if later_step.is_last_in_epoch:  # The last delivered step ends the epoch instead.
                 step = step._replace(is_last_in_epoch=True, dropped_items=later_step.dropped_items)
                 following = later
-        return step, following._replace(parent=model, batch_size=len(step.items) if step else 0)
+        return step, following._replace(
+            parent=model, batch_size=len(step.items) if step else 0, has_ended=not step
+        )
 
     def find_model(self, step):
         """Return the model before `step`, or the final one, in a job with fixed batch sizes."""
@@ -56,18 +59,26 @@ class ExpectedOrder:
         return model._replace(step=step) if cut[0] else model
 
     def compute_state(self, model):
+        """Only the next item or the end of the data passes an epoch without items."""
         known_count = max(count for count in self._states if count <= model.item_count)
         sequential_model, _, epoch = self._states[known_count]
         sequential_model, stops = sequential_model.create_copy(), [stop for _, stop in self._epochs]
-        has_passed_start = model.item_count and not known_count  # An epoch can end there.
-        for item_count in range(known_count + (not has_passed_start), model.item_count + 1):
-            if item_count:
-                sequential_model.take_item()
-            for _ in range(stops.count(item_count)):
+
+        def finish_epochs(count):
+            nonlocal epoch
+            for _ in range(count):
                 sequential_model.finish_epoch()
                 epoch = 0 if self.job.is_mixture else sequential_model.sources["default"].epoch
+
+        for item_count in range(known_count, model.item_count):
+            finish_epochs(stops.count(item_count) - bool(item_count))
+            sequential_model.take_item()
+            finish_epochs(item_count + 1 in stops)
         self._states[model.item_count] = ExpectedState(sequential_model, model.step, epoch)
-        return self._states[model.item_count]
+        if model.has_ended:
+            sequential_model = sequential_model.create_copy()
+            finish_epochs(stops.count(model.item_count) - bool(model.item_count))
+        return ExpectedState(sequential_model, model.step, epoch)
 
     def _get_batch_size(self, step, world_size):
         """Follow the definition of `ElasticBatchSize`. A tie selects the larger size."""

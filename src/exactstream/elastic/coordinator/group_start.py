@@ -90,10 +90,21 @@ class GroupStarter:
             return None
         if not item_number and self._step < log.find_item_step(0):
             raise CheckpointError(f"step={self._step} precedes the job's last change of settings")
-        position = Position(log.lineage_id, self._step, item_number)
-        if self._expected and self._expected.step == self._step and self._expected != position:
-            raise ConfigurationError(f"position does not belong to step={self._step} of this job")
-        return position
+        if (expected := self._expected) and expected.step == self._step:
+            if not log.start_item <= expected.item_number <= log.head_item:
+                return None
+            # With `drop_last`, several positions can precede one step.
+            if expected.item_number != item_number and not self._has_step_at(log, expected):
+                raise ConfigurationError(
+                    f"position does not belong to step={self._step} of this job"
+                )
+            return expected
+        return Position(log.lineage_id, self._step, item_number)
+
+    def _has_step_at(self, log: StepLog, position: Position) -> bool:
+        item_number = position.item_number
+        is_epoch_start = item_number and log.find_epoch(item_number - 1)[1] == item_number
+        return bool(is_epoch_start) and log.find_item_step(item_number) == position.step
 
     def load_position(self, replica: LogReplica) -> Position | None:
         """Return the position, or None while `replica` has to read. Repeat the call after that.
@@ -122,8 +133,10 @@ class GroupStarter:
             self._step, self._has_loaded = steps[max(0, index - 1)], False
             return self.load_position(replica)
         self._has_read = self._has_loaded = True
-        if self._item_number is None:
-            replica.load_log(step=self._step)
-        else:
+        if self._item_number is not None:
             replica.load_log(item_number=self._item_number)
+        elif self._expected and self._expected.step == self._step:
+            replica.load_log(item_number=self._expected.item_number)
+        else:
+            replica.load_log(step=self._step)
         return None

@@ -91,7 +91,7 @@ class OfferPool:
 
     def release_items(self, item_number: int) -> None:
         if self._log.start_item < item_number <= self._log.head_item:
-            stop_slot = self._log.get_slots(item_number - 1, item_number).item() + 1
+            stop_slot = self._log.find_stop_slot(item_number)
             self._items.release_slots(stop_slot)
             self._rows.release_slots(stop_slot)
 

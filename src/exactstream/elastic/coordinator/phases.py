@@ -88,11 +88,9 @@ class MergedPlanner(Planner):
         if log.last_phase_index > progress.phase_index:
             self.unlogged_phase = None
             progress = PhaseProgress(log.last_phase_index, self.confirmed_round)
-        if log.head_item > log.start_item:  # An owner that catches up need not wait for these.
-            last_round = log.get_slots(log.head_item - 1, log.head_item).item() // log.split_count
-            progress = replace(
-                progress, confirmed_round=max(progress.confirmed_round, last_round + 1)
-            )
+        # An owner that catches up need not wait for the logged rounds.
+        stop_round = -(-log.find_stop_slot(log.head_item) // log.split_count)
+        progress = replace(progress, confirmed_round=max(progress.confirmed_round, stop_round))
         self.progress = progress
 
     @property
