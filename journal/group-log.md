@@ -27,8 +27,7 @@ was refused. They now come from the abandoned child's list, less the rows after 
 start record, which would otherwise fence a healthy group.
 
 **A start record's batch sizes are those of all groups since its checkpoint.** With `ElasticBatchSize`, a change between two checkpoints would otherwise need a
-settings change at a step without a manifest, which no replay supports. Skips and `show` need no special case this way. If a group jumps forward to the position
-of a model that an earlier group had abandoned, the recorded sizes of the steps in between are the abandoned ones. The order does not depend on them.
+settings change at a step without a manifest, which no replay supports. Skips and `show` need no special case this way.
 
 ## The audit
 
@@ -38,7 +37,29 @@ A new leader first sent the sample rows to every worker again, and its commits w
 takeover took up to 17.5 s instead of 0.14 to 0.4 s. Workers now remember that they have passed, and a commit waits for no new worker: the log accepts no
 report before its owner has passed, and a checkpoint has only logged items.
 
-## Not built
+## Checkpoints across a change
 
-A checkpoint whose `commit_after` future is pending at a change is refused. A model save that lasts longer than the time between two changes is thus never
-committed. The same coordinator could carry such a checkpoint into the next group.
+A checkpoint whose `commit_after` future was pending at a change was refused, so a trainer whose saves were slower than the changes never committed.
+
+| Option | Outcome |
+|---|---|
+| The ended group commits under its own run number | Breaks promise 9: its record would follow the next group's start record. |
+| The next group of the same coordinator commits it, before its own checkpoints | **Chosen.** One state machine has every report and result, so there is one outcome. |
+| Members repeat their reports to a new leader | Not built. The old leader may live, and refuse the checkpoint for a timeout while the new one commits it. A member would then delete a model that the latest checkpoint names. A safe version needs a record for each refusal, or reports every refusal as unknown. |
+
+The next group adopts a checkpoint only if all of these hold:
+
+- Every member of its group has reported it (promises 1 and 5). A member that has no `commit_after` may be dead since.
+- Each worker with an unfinished future is a member. The group's timeout then covers it, so it cannot block later commits for longer than that.
+- The group joins at or after its step, and with `ElasticBatchSize` from a model of that group or of one that has adopted it. Otherwise the
+  start record's batch sizes would not lead to its position.
+
+Between groups, the last one still commits, since its start record is the newest. Commits pause while the next start record is appended.
+With FSDP every rank has a future, so any loss refuses the checkpoint, as it must: that rank's part of the model is missing.
+
+## The batch sizes of a model
+
+A start record first took the previous group's batch sizes for the steps before its join. If training continued the model of an earlier group, a skip
+then withheld other rows (seed 116647). Comparing item numbers at the rollback cannot find every such case: two sizes can reach the end of an epoch
+in equally many steps. `next_position` now names the run that delivered its batch, and the start record copies the sizes of that run. It continues the
+newest checkpoint that this model has passed. A skip after any other checkpoint is refused without a run number (seed 217202).

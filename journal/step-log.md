@@ -48,7 +48,8 @@ A position is a count of items. Two details decide whether a state can be derive
 
 - The bad and filtered rows after a pass's last item are found at a phase change. They belong to the next item, or to the last one if the job epoch
   ends there. A pipeline therefore reports only built steps, for which it knows which applies. A position that all owners have reported is then final.
-- An epoch without items has no position of its own. If a job ends with one, an elastic job's last checkpoint lacks that epoch's bad rows and `has_ended`.
+- An epoch without items has no position of its own, and its bad rows belong to the next item. If the job ends with one, an *end item* without a slot follows.
+  Reports, segments and takeovers need no special case for it. The alternative, bad rows in the last phase's summaries, also needed a flag in every position.
 
 `tests/step_log/test_log_states.py` compares the log with a checkpoint at every step, and starts pipelines at random positions, for all order versions.
 

@@ -4,6 +4,7 @@ import random
 from collections import Counter
 from itertools import islice
 
+import numpy as np
 import pytest
 
 from exactstream import Loader, PackingOptions, iterate_bad_rows
@@ -92,3 +93,26 @@ def test_a_row_with_other_tokens_in_two_skips_is_listed(tmp_path, arguments):
     skip_steps(arguments, checkpoint, range(13, 14))
     assert row_id not in list_row_ids(run_steps(arguments, **versions[2])[0])
     assert [row.row_id for row in iterate_bad_rows(arguments["checkpoint_location"])] == [row_id]
+
+
+def test_shorter_row_with_the_bytes_of_a_skipped_one_is_listed(tmp_path, arguments):
+    """One token with a field has the bytes of two tokens, which a format 3 checksum would cover."""
+    arguments |= {
+        "index_location": create_corpus(tmp_path / "small", 40),
+        "packing": PackingOptions(3, None),
+        "transform": lambda row: {"input_ids": [7, 8], "weights": np.array([8, 9], np.int32)},
+        "global_batch_size": 1,
+        "split_count": 1,
+        "shuffle": False,
+    }
+    _, checkpoint = run_steps(arguments, 2)
+    run_steps(arguments, 4)
+    skip_steps(arguments, checkpoint, range(3, 4))  # It has the second token of row 4, and row 5.
+    run_steps(
+        arguments,
+        transform=lambda row: {"input_ids": [7], "weights": np.array([8], np.int32)},
+        transform_version="2",
+        accepted_transform_versions=[None],
+    )
+    rows = iterate_bad_rows(arguments["checkpoint_location"])
+    assert [(row.row_id, row.stage) for row in rows] == [(4, "dropped")]

@@ -3,10 +3,13 @@
 import os
 import subprocess
 import sys
+from unittest.mock import patch
 
 import pytest
 
-from tests.simulation.elastic.faults import FAULTS
+from exactstream.checkpoint.lineage_store import LineageStore
+from exactstream.errors import CheckpointError
+from tests.simulation.elastic.faults import FAULTS, ElasticFaultInjector
 from tests.simulation.elastic.simulation import ElasticSimulation
 from tests.simulation.runner import Summary, run_schedules
 
@@ -53,6 +56,67 @@ def test_seed_replays_the_same_events_in_another_process(pytestconfig):
     ]
     assert "FAULT" in traces[0]
     assert traces[0] == traces[1]
+
+
+def create_directed_type(state, *faults):
+    """Return a simulation in which only `state` causes faults, and always these."""
+
+    class DirectedFaults(ElasticFaultInjector):
+        def enter_state(self, entered, process, operation=None):
+            launch, simulation = process.launch, self._simulation
+            simulation.record_event(process, entered)
+            if entered != state or launch.fault_count >= launch.max_fault_count:
+                return None
+            if self._random.random() < 0.5:
+                return None
+            launch.fault_count += 1
+            own_faults = [
+                fault for fault in faults if fault in self.operation_faults.get(operation, ())
+            ]
+            for fault in faults:
+                self._record_fault(state, fault, process)
+                if fault not in own_faults:
+                    self._apply_fault(fault, process, simulation.draw_duration())
+            return next(iter(own_faults), None)
+
+    class DirectedSimulation(ElasticSimulation):
+        fault_injector_type = DirectedFaults
+
+    return DirectedSimulation
+
+
+@pytest.mark.parametrize(
+    ("state", "faults"),
+    [
+        pytest.param("save checkpoint", ["reset"], id="report_is_lost_with_a_link"),
+        pytest.param(
+            "save checkpoint", ["slow_commit_after", "reset"], id="result_is_lost_with_a_link"
+        ),
+    ],
+)
+def test_schedules_with_a_directed_fault(state, faults):
+    """Unlike a single seed, these still reach their state after a change of the protocol."""
+    summary = run_schedules(range(25), create_directed_type(f"trainer: {state}", *faults))
+    assert summary.failures == []
+    assert all(summary.fault_counts[f"trainer: {state}", fault] for fault in faults)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_expired_segment_ends_only_the_group_that_appends_after_it(seed):
+    """Another group's retention can delete the end of a slow leader's log."""
+
+    def append_segment(lineage, segment):
+        if segment.number == 1 and not errors:
+            errors.append(CheckpointError("the step log segment has expired"))
+            simulation.disturb(1)
+            raise errors[0]
+        return original(lineage, segment)
+
+    simulation, errors, original = create_directed_type(None)(seed), [], LineageStore.append_segment
+    with patch.object(LineageStore, "append_segment", append_segment):
+        simulation.run_schedule()
+    assert errors and len(simulation.launches) == 1
+    assert not simulation.statistics["worker errors: CheckpointError"]
 
 
 @pytest.mark.parametrize(

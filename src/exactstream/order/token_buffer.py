@@ -185,6 +185,7 @@ class TokenBuffer(ResultBuffer):
             row_id, (row,) = record.item(ROW_ID), tokens.iterate_rows([offset])
             record[_CHECKSUM] = checksum = compute_token_checksum(row_id, row)
             is_current = np.array([has_token_checksum(row_id, row, c) for c in checksums.tolist()])
+            is_current &= row_lengths <= len(row) + self._separator_length  # As in `_apply_parts`.
             part = parts.get(offset)
             own = part.resolve_checksum(checksum) if part else checksum
             is_own = is_current if has_token_checksum(row_id, row, own) else checksums == own

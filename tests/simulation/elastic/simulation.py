@@ -49,6 +49,7 @@ class ElasticSimulation(Simulation):
     order_versions = (1, 2, 3, 4, 4, 4, 4, 4)
     delays_later_requests = True
     is_verbose = False
+    fault_injector_type = ElasticFaultInjector
 
     def __init__(self, seed):
         self.random = self.host_random = generator = random.Random(f"elastic {seed}")
@@ -57,7 +58,7 @@ class ElasticSimulation(Simulation):
         self.launches, self.groups, self.workers, self.coordinators = [], [], {}, {}
         self.workload = Workload(generator, self.order_versions)
         self.monitor = Monitor(self)
-        self.faults = ElasticFaultInjector(self)
+        self.faults = self.fault_injector_type(self)
         self.store_blocked_until, self.disturbed_until, self.step_time = 0.0, -1.0, 0.0
         self.has_direct_links = generator.random() < 0.9
         self.balance = None

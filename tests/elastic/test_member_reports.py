@@ -1,0 +1,30 @@
+"""A member's wait for a checkpoint's outcome, on a simulated clock."""
+
+from unittest.mock import Mock
+
+from exactstream import TimeoutOptions
+from exactstream.coordination.messages import CursorReport
+from exactstream.elastic.member import MemberSession
+from exactstream.elastic.member_group import JoinRequest
+from exactstream.elastic.messages import CoordinatorAddress, GroupStart, Hello, Pong, Position
+from exactstream.errors import CheckpointOutcomeUnknownError
+
+
+def test_silent_coordinator_of_an_earlier_group_delays_an_outcome_by_under_two_seconds():
+    session = MemberSession(Hello(1, "host", "", ("host", 1)), Mock(), TimeoutOptions(), 0)
+    session.start(Mock(), Mock())
+    listener, links = Mock(), {"old": Mock(), "new": Mock()}
+    for name, link in links.items():
+        session.add_link(CoordinatorAddress(("host",), 1, name), link, 0)
+    for number, (name, link) in enumerate(links.items(), 1):
+        membership = session.create_membership(JoinRequest(name, 1, 2, 0, 0, None, 60), listener)
+        session.join_group(membership, 0)
+        start = GroupStart(number, number, name, Position("0-0", 0, 0), 1, (), [])
+        session.receive_message(link, start, 0)
+        if name == "old":
+            membership.report_checkpoint(CursorReport((0, 0), 0, None, [], []), 0)
+    session.receive_message(links["old"], Pong(), 0)  # Traffic in both directions replaces a ping.
+    for tick in range(8):
+        session.check_timers(tick / 4)
+    ((_, outcome),) = (call.args for call in listener.finish_checkpoint.call_args_list)
+    assert isinstance(outcome, CheckpointOutcomeUnknownError)
