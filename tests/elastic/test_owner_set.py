@@ -162,6 +162,7 @@ def check_late_ownership(owner):
     owner.owner_set.handle_message(PhaseProgress(log.last_phase_index, 0))
     owner.confirm_log()
     stop_item -= max(owner.settings.batch_sizes) * (log.end_item is None)
+    stop_item -= log.end_item is not None and log.last_span.follows_end_item
     owner.run_until(lambda: max(start_item, owner.get_offered_item()) >= stop_item)
     offers, stop_item = owner.list_messages(messages.ItemOffer), max(start_item, stop_item)
     slots = log.get_slots(start_item, stop_item)

@@ -1,7 +1,7 @@
 """Changes of the group, with loaders in threads. Every batch is compared with a static job's."""
 
 import json
-from concurrent.futures import Future
+from concurrent.futures import Future, ThreadPoolExecutor
 from itertools import islice
 
 import pytest
@@ -227,6 +227,20 @@ def test_refusals_at_changes_do_not_count_as_failures(create_job):
             assert "no model" in str(future.exception())
     with pytest.raises(CheckpointError, match="3 checkpoints in a row"):
         next(loader)
+
+
+def test_refusals_do_not_count_before_the_worker_learns_of_the_change(create_job):
+    job = create_job()
+    job.join_group(workers := job.start_workers(2))
+    job.train(1)
+    futures = [workers[0].loader.save_checkpoint(after_batch=workers[0].batch) for _ in range(3)]
+    with ThreadPoolExecutor() as executor:
+        arguments = {"group_id": "next", "world_size": 2, "step": 1}
+        join = executor.submit(workers[1].loader.join_group, rank=1, **arguments)
+        assert all(isinstance(future.exception(), CheckpointError) for future in futures)
+        workers[0].loader.join_group(rank=0, **arguments)
+        join.result()
+    job.train(1)
 
 
 def save_with_model(workers):

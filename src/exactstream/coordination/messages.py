@@ -257,6 +257,7 @@ class CheckpointOutcome(Message, frozen=True):
     key: CheckpointKey
     entry: CheckpointEntry | None
     error: ErrorDescription | None
+    is_during_change: bool = False  # Whether an elastic group lacks a member.
 
 
 class ConfirmationEnd(Message, frozen=True):

@@ -86,6 +86,7 @@ class Membership:
         self._is_admitted = False  # Whether the coordinator knows the connection as a member's.
         # What a new connection must repeat, since no outcome shows that it has arrived.
         self._unanswered_reports: list[CursorReport | DependencyResult] = []
+        self._is_changing = False  # According to the last outcome.
         self._stop_proposal: StopProposal | None = None
 
     @property
@@ -99,7 +100,7 @@ class Membership:
     @property
     def is_interrupted(self) -> bool:
         """Whether a checkpoint that fails now does so because of a change or a lost coordinator."""
-        return self.error is not None or not self._is_admitted
+        return self.error is not None or not self._is_admitted or self._is_changing
 
     def record_consumption(self, position: Position, now: float) -> None:
         if self.plans and not self.error:
@@ -139,6 +140,7 @@ class Membership:
         message = event.message
         if isinstance(message, CheckpointOutcome):
             self._unanswered_reports = [r for r in self._unanswered_reports if r.key > message.key]
+            self._is_changing = message.is_during_change
             self._reports.handle_outcome(message, now)
         elif isinstance(message, MemberPlans) and self.plans:
             self.plans.add_plans(message)

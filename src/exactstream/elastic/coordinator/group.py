@@ -123,6 +123,8 @@ class Group:
 
     def send_outcome(self, index: int, outcome: CheckpointOutcome) -> None:
         """A member awaits it even after it has joined another group."""
+        if outcome.error and self._leave_times:
+            outcome = replace(outcome, is_during_change=True)
         if worker := self._all_members.get(index):
             worker.link.send_message(GroupEvent(self.run_number, outcome))
 
