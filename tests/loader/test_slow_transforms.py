@@ -1,6 +1,7 @@
 """A transform that cannot keep up gets more processes, and expensive rows shorten the sample."""
 
 import os
+import threading
 import time
 from collections import Counter
 
@@ -151,3 +152,29 @@ def test_expensive_transform_gets_a_sample_of_two_rows(tmp_path):
     )
     assert cheap > 2 * 16
     assert expensive <= 2 * (2 + 4)  # Each rank also builds up to four steps of one row.
+
+
+def test_small_step_does_not_wait_for_the_rest_of_an_expensive_round(tmp_path):
+    index_location, row_ids, is_released = create_corpus(tmp_path, 5000), [], threading.Event()
+
+    def transform_row(row):
+        if len(row_ids) >= 2:
+            assert is_released.wait(120)
+        time.sleep(0.02)  # A round of 64 rows then takes more than a second.
+        row_ids.append(row["id"])
+        return row["id"]
+
+    with Loader(index_location, global_batch_size=2) as loader:
+        expected = [next(loader).row_ids for _ in range(2)]
+    options = LoaderOptions(transform=TransformOptions(process_count=0))
+    arguments = {"checkpoint_location": tmp_path / "checkpoints", "options": options}
+    for expected_ids in expected:  # The second run resumes inside the round.
+        row_ids.clear()
+        is_released.clear()
+        with Loader(
+            index_location, global_batch_size=2, transform=transform_row, **arguments
+        ) as loader:
+            batch = next(loader)
+            assert batch.rows == row_ids == expected_ids
+            is_released.set()
+            loader.save_checkpoint(after_batch=batch).result()

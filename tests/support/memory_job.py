@@ -164,5 +164,7 @@ class MemoryJob:
             results = create_results(sequencer, self.is_packed, *rows, self.get_lengths)
             sequencer.buffer.add_rows(results)
         sequencer.advance_rounds(stop_slot)
+        if rank % 2 == 0:
+            sequencer.assemble_partial_round()
         while self.outboxes[rank] and generator.random() < 0.8:
             self.planner.handle_event(rank, self.outboxes[rank].popleft())

@@ -1,6 +1,7 @@
 """One rank's side of the order: which positions need results, and when a round is final."""
 
 import sys
+from bisect import bisect_left
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 
@@ -83,7 +84,8 @@ class Sequencer:
         self.buffer = TokenBuffer(*arguments, packing) if packing else ResultBuffer(*arguments)
         self._settings = settings
         self._send_event = send_event
-        self._start_slot = state.slot
+        self._start_slot = self._partial_slot = state.slot
+        self._partial_changes: CursorChanges | None = None  # Of the slots before `_partial_slot`.
         # Bounds the rows of an epoch that are skipped without being bad, if there is no filter.
         self._max_skipped_count = sum(state.filtered_row_counts.values()) + sum(
             excluded.max_row_count for excluded in state.exclusions.values()
@@ -123,7 +125,7 @@ class Sequencer:
 
     @property
     def assembled_slot(self) -> int:
-        return max(self._start_slot, self.assembled_round * self.split_count)
+        return max(self._partial_slot, self.assembled_round * self.split_count)
 
     @property
     def is_waiting_for_planner(self) -> bool:
@@ -138,11 +140,16 @@ class Sequencer:
             self._progress.exhausted_sources != () or self.ready_round == self.schedule.stop_round
         )
 
-    def get_required_slot(self) -> int:
-        """Return the `stop_slot` that building one more step needs at least."""
+    @property
+    def is_round_independent(self) -> bool:
+        """Whether the next round needs no confirmation, and so can be assembled in parts."""
+        return self._get_independent_round() > self.assembled_round
+
+    def get_required_slot(self, *, is_rounded: bool = True) -> int:
+        """Return the `stop_slot` that building one more step needs, by default in whole rounds."""
         missing_count = self.builder.count_missing_items(self._get_min_remaining_item_count())
         stop_slot = self.assembled_slot + max(0, missing_count)
-        return stop_slot + -stop_slot % self.split_count
+        return stop_slot + -stop_slot % self.split_count * is_rounded
 
     def count_unconfirmed_slots(self) -> int:
         """Count the ready slots that need no further row from this rank to be confirmed."""
@@ -191,6 +198,16 @@ class Sequencer:
                 stop_round = max(stop_round, self._get_independent_round())
             self._assemble_rounds(min(self.ready_round, stop_round))
         self._answer_summary_request()
+
+    def assemble_partial_round(self) -> None:
+        """Build the steps that precede the first missing item of an independent round."""
+        if self.is_finished or self._unchecked_tails or not self.is_round_independent:
+            return
+        stop_round = self.assembled_round + 1
+        slots, queue_ids, item_numbers = self._slots.get_assignments(stop_round * self.split_count)
+        missing_slots = slots[item_numbers >= self._count_items()[queue_ids]]
+        if len(missing_slots) and missing_slots[0] > self.assembled_slot:
+            self._assemble_rounds(stop_round, missing_slots.item(0))
 
     def handle_event(self, event: PlannerEvent) -> IntArray:
         """Apply an event. Return the queues whose positions from the cursor on it replaced."""
@@ -331,10 +348,13 @@ class Sequencer:
         used_counts = self.buffer.get_stop_indices() - self.buffer.count_units()
         return min(stop_round, self.assembled_round + round_count - int(used_counts.max(initial=0)))
 
-    def _assemble_rounds(self, stop_round: int) -> None:
+    def _assemble_rounds(self, stop_round: int, partial_slot: int | None = None) -> None:
+        """With `partial_slot`, stop before that slot of the one round."""
         if stop_round <= self.assembled_round:
             return
         occupied_slots = self.schedule.get_occupied_slots(self.assembled_slot, stop_round)
+        if partial_slot is not None:
+            occupied_slots = occupied_slots[: bisect_left(occupied_slots, partial_slot)]
         stop_slot = int(occupied_slots[-1]) + 1 if len(occupied_slots) else 0
         slots, queue_ids, item_numbers = self._slots.take_assignments(stop_slot)
         start = self.queues.create_snapshot()
@@ -342,9 +362,13 @@ class Sequencer:
         sources = self.queues.source_indices[queue_ids]
         ids = [taken.row_ids, slots % self.split_count, sources, self.source_epochs[sources]]
         changes = CursorChanges(start, slots, queue_ids, taken.cursors)
-        self.assembled_round = stop_round
-        if stop_round > self.confirmed_round:
-            self._unconfirmed_changes.append((stop_round, changes))
+        merged = self._partial_changes.append_changes(changes) if self._partial_changes else changes
+        if partial_slot is None:
+            self.assembled_round, self._partial_changes = stop_round, None
+            if stop_round > self.confirmed_round:
+                self._unconfirmed_changes.append((stop_round, merged))
+        else:
+            self._partial_slot, self._partial_changes = partial_slot, merged
         self.builder.add_bad_rows((slots.item(index), row) for index, row in taken.bad_rows)
         if len(indices := taken.filtered_item_indices):
             self.builder.add_filtered_rows(slots[indices], sources[indices])
@@ -364,7 +388,8 @@ class Sequencer:
             return
         queue_ids = self._summarized_ids[self.queues.lengths[self._summarized_ids] > 0]
         if request.round_index < self.assembled_round:
-            summaries = self._summarize_assembled_round(request.round_index, queue_ids)
+            changes = self._unconfirmed_changes[0][1]
+            summaries = self._summarize_assembled_round(changes, request.round_index, queue_ids)
         else:
             is_known = self._count_remaining_positions() == 0
             if not request.needs_lengths:
@@ -375,6 +400,10 @@ class Sequencer:
             summaries = self.buffer.summarize_queues(
                 queue_ids, request.needs_lengths, self._lookahead_counts[queue_ids]
             )
+            if partial := self._partial_changes:
+                assembled = self._summarize_assembled_round(partial, request.round_index, queue_ids)
+                for offset in np.flatnonzero(np.isin(queue_ids, partial.queue_ids)):
+                    summaries[offset] = assembled[offset]
         report = SummaryReport({index: [] for index in request.source_indices})
         sources = self.queues.source_indices[queue_ids].tolist()
         for index, summary in zip(sources, summaries, strict=True):
@@ -383,10 +412,9 @@ class Sequencer:
         self._send_event(report)
 
     def _summarize_assembled_round(
-        self, round_index: int, queue_ids: IntArray
+        self, changes: CursorChanges, round_index: int, queue_ids: IntArray
     ) -> list[SplitSummary]:
         """Describe the start of a round that needed no confirmation, from the cursors around it."""
-        changes = self._unconfirmed_changes[0][1]
         before = changes.compute_cursors(round_index * self.split_count)[queue_ids]
         after = changes.compute_cursors((round_index + 1) * self.split_count)[queue_ids]
         return [

@@ -156,6 +156,10 @@ class CursorChanges(NamedTuple):
         count = self.slots.searchsorted(stop_slot)
         return self.start.advance_cursors(self.queue_ids[:count], self.values[:count]).values
 
+    def append_changes(self, later: "CursorChanges") -> "CursorChanges":
+        pairs = zip(self[1:], later[1:], strict=True)
+        return CursorChanges(self.start, *map(np.concatenate, pairs))
+
 
 @dataclass(slots=True)
 class AssembledRounds:

@@ -38,6 +38,7 @@ _MIN_PLANNED_QUEUE_ROWS = 16
 # The step log then outlasts a store outage of 60 s, although phases and refills hold it back.
 _OWNER_RESULT_SECONDS = 110.0
 _OWNER_TASK_SECONDS = 0.03  # A new ownership's first rows wait for the tasks of the others.
+_MAX_WHOLE_ROUND_SECONDS = 1.0
 _RESUME_BLOCK_SECONDS = 5.0  # The training time that a checkpoint's resume blocks cover.
 _RESUME_BLOCK_UPDATE_COUNT = 5  # How often they are recomputed within that time.
 
@@ -190,6 +191,8 @@ class Scheduler:
         self._limits.record_steps(step_count, now)
         if not self._is_idle:
             sequencer.advance_rounds(self._stop_slot)
+            if self._limits.round_seconds and self._divides_round:
+                sequencer.assemble_partial_round()
         self._choose_limits()
         ahead_count = sequencer.builder.assembled_item_count - item_count
         required_round = sequencer.assembled_round - ahead_count // sequencer.split_count + 2
@@ -223,9 +226,15 @@ class Scheduler:
         self._extend_plan(demands)
         task = None
         if self._has_untaken_demands:
-            task = take_task(
-                self._plan, demands, 2 * self._limits.task_row_count, self._limits.memory
-            )
+            task_demands, max_count = demands, 2 * self._limits.task_row_count
+            if self._divides_round:
+                stop_slot = min(self._stop_slot, self.sequencer.get_required_slot(is_rounded=False))
+                required = self.sequencer.get_demands(stop_slot)
+                if (required > self._plan.pending_counts).any():
+                    task_demands = required
+                elif not self._limits.round_seconds:
+                    max_count = 1
+            task = take_task(self._plan, task_demands, max_count, self._limits.memory)
             self._has_untaken_demands = bool((demands > self._plan.pending_counts).any())
         self._is_idle = task is None and not self.can_advance
         if self._is_idle and not self._has_demands:
@@ -309,6 +318,16 @@ class Scheduler:
     @property
     def _lacks_offers(self) -> bool:
         return self._get_built_item() - self.sequencer.start.item_number < self._offered_item_count
+
+    @property
+    def _divides_round(self) -> bool:
+        """Whether a small step must not wait for the rest of its round, which may take long."""
+        return (
+            self._settings.has_transform
+            and self._get_batch_size() < self.sequencer.split_count
+            and (self._limits.round_seconds or math.inf) > _MAX_WHOLE_ROUND_SECONDS
+            and self.sequencer.is_round_independent
+        )
 
     def _get_built_item(self) -> int:
         return self.sequencer.builder.boundary.item_number

@@ -56,6 +56,11 @@ class PrefetchLimits:
         return max(1.0, self._result_bytes or self._open_row_bytes)
 
     @property
+    def round_seconds(self) -> float | None:
+        """The time to decode and transform a row of each split. None until a task has ended."""
+        return self._row_seconds * len(self._plan.sequencer.split_ids) or None
+
+    @property
     def is_read_ahead_allowed(self) -> bool:
         """In lock-step, a consumer takes its second step once all ranks have had their first."""
         return self.depth.step_count >= (1 if self._prefetch_rows else 2)
