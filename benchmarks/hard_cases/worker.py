@@ -4,31 +4,15 @@ import logging
 import pickle
 import sys
 import time
-from collections.abc import Callable
 from itertools import islice
 from pathlib import Path
 
 import numpy as np
 
 import exactstream
+from benchmarks.hard_cases.settings import SEQUENCE_LENGTH, TOKEN_BYTES
+from benchmarks.hard_cases.transform import create_transform
 from exactstream import Batch, Loader, Source
-
-_MIN_SLEEP_SECONDS = 0.004
-
-
-def create_transform(row_seconds: float, megabyte_seconds: float, token_bytes: int) -> Callable:
-    pending_seconds = 0.0
-
-    def tokenize_row(row: dict) -> np.ndarray:
-        nonlocal pending_seconds
-        pending_seconds += row_seconds + megabyte_seconds * len(row["text"]) / 1e6
-        if pending_seconds > _MIN_SLEEP_SECONDS:
-            start_time = time.perf_counter()
-            time.sleep(pending_seconds)
-            pending_seconds -= time.perf_counter() - start_time
-        return np.arange(row["id"], row["id"] + len(row["text"]) // token_bytes, dtype=np.int32)
-
-    return tokenize_row
 
 
 def _describe_batch(batch: Batch, is_packed: bool) -> np.ndarray:
@@ -49,9 +33,6 @@ def _describe_batch(batch: Batch, is_packed: bool) -> np.ndarray:
 
 def run_worker(path: str, rank: int) -> None:
     """Read the settings from `path`, and append each step's record to `path` plus the rank."""
-    # The pipeline process imports this module too, and must not pay for the harness.
-    from benchmarks.hard_cases.settings import SEQUENCE_LENGTH, TOKEN_BYTES
-
     logging.basicConfig(filename=f"{path}-messages")
     job, launch = pickle.loads(Path(path).read_bytes())
     for name, value in launch.rank_overrides.get(rank, {}).items():

@@ -138,6 +138,7 @@ def create_tensor(value):
     ],
 )
 def test_replicas_need_seeded_random_numbers(job, wrap_value):
+    wrap_value(0.0)  # A fork would inherit the lock of an import in another rank's thread.
     unseeded = {"transform": lambda _: wrap_value(random.random())}
     with pytest.raises(TransformError, match=r"other results on rank . \(replica .\).*RowContext"):
         job.run_workers([unseeded] * 4, replica_count=2)
