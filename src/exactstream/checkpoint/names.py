@@ -18,6 +18,7 @@ SAMPLE_DIRECTORY = "run-samples"
 SAVED_MODEL_DIRECTORY = "saved-models"
 STEP_LOG_DIRECTORY = "step-log"
 LAUNCH_DIRECTORY = "launches"
+ROOT_BUNDLE_DIRECTORY = "index-roots"
 FENCE_REQUEST_DIRECTORY = "fence-requests"
 RUN_DIRECTORIES = (
     STATUS_DIRECTORY,

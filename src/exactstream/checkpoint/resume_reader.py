@@ -1,6 +1,7 @@
 """Reads the checkpoint that a run resumes, and checks the run's settings against the location."""
 
 from collections.abc import Container, Mapping
+from concurrent.futures import Future
 from functools import partial
 
 from msgspec.structs import replace
@@ -25,11 +26,12 @@ from exactstream.checkpoint.resumption import ResumePoint, Resumption
 from exactstream.checkpoint.row_id_check import RowIdCheck
 from exactstream.checkpoint.skip_definition import upgrade_skips
 from exactstream.checkpoint.skips import SkipStore
-from exactstream.checkpoint.takedowns import UnwrittenObjects, check_takedowns
+from exactstream.checkpoint.takedowns import TakedownTiming, UnwrittenObjects, check_takedowns
 from exactstream.order.resume import create_initial_state
 from exactstream.order.shuffle import IntArray
 from exactstream.order.state import JobSettings, JobState, Phase
 from exactstream.storage import Store
+from exactstream.threads import DaemonThreadPool
 
 
 def read_checkpoint_objects(
@@ -60,6 +62,7 @@ class ResumeReader:
         settings: JobSettings,
         corpora: Mapping[str, CorpusFiles],
         has_loaded_state: bool,
+        takedown_timing: TakedownTiming = TakedownTiming.IMMEDIATE,
     ) -> None:
         self.changes: list[SettingsChange] = []
         self.exclusions: JobExclusions = {}
@@ -71,6 +74,8 @@ class ResumeReader:
         self._settings = settings
         self._corpora = corpora
         self._has_loaded_state = has_loaded_state
+        self._takedown_timing = takedown_timing
+        self._takedown_check: Future[UnwrittenObjects] | None = None
 
     def read_initial_point(self, last: LogRecord | None) -> ResumePoint:
         """Return the point before step 0, as of the record `last`."""
@@ -116,6 +121,11 @@ class ResumeReader:
         )
         return self.resumption.create_point()
 
+    def finish_takedown_check(self) -> None:
+        """If the check is deferred, the last point is valid only once this has returned."""
+        if self._takedown_check:
+            self.takedown_objects, self._takedown_check = self._takedown_check.result(), None
+
     def write_skip_objects(self) -> None:
         if self.resumption:
             self.resumption.skip_store.write_objects()
@@ -145,7 +155,11 @@ class ResumeReader:
     ) -> None:
         """Raise if a takedown's row is not excluded, or if `excluded_row_ids` are ambiguous."""
         store, corpora = self._store, self._corpora
-        self.takedown_objects = check_takedowns(store, settings, self.exclusions, corpora)
+        check_sources = partial(check_takedowns, store, settings, self.exclusions, corpora)
+        if self._takedown_timing is TakedownTiming.DEFERRED:
+            self._takedown_check = DaemonThreadPool(None, "takedowns").submit_task(check_sources)
+        elif self._takedown_timing is TakedownTiming.IMMEDIATE:
+            self.takedown_objects = check_sources()
         check = RowIdCheck(store, last, recorded, corpora)
         for source in settings.sources:
             if entry and source.name not in pinned_names:

@@ -35,7 +35,7 @@ from exactstream.checkpoint.resume_reader import ResumeReader, read_checkpoint_o
 from exactstream.checkpoint.resumption import ResumePoint
 from exactstream.checkpoint.rollback_guard import check_rollback_holds
 from exactstream.checkpoint.skip_replay import ReplayResult
-from exactstream.checkpoint.takedowns import write_takedown_objects
+from exactstream.checkpoint.takedowns import TakedownTiming, write_takedown_objects
 from exactstream.errors import CheckpointOutcomeUnknownError, DamagedCheckpointError
 from exactstream.order.state import JobSettings, JobState
 from exactstream.storage import Store, check_conditional_create
@@ -45,6 +45,7 @@ __all__ = ["NO_CHECKPOINT", "ResumePoint", "RunLog", "RunLogSettings"]
 NO_CHECKPOINT = ""  # As `requested_checkpoint_id`: start from step 0.
 # How many checkpoints a live run may expire under a launch's reads before that launch ends it.
 _MAX_EXPIRED_READ_COUNT = 3
+_MAX_EARLY_TABLE_COUNT = 32
 
 
 @dataclass(frozen=True)
@@ -62,6 +63,7 @@ class RunLogSettings:
     check_volume: Callable[[], None] | None = None  # Raises if a location only seems new.
     record_volume: Callable[[], None] | None = None  # Stores the evidence for `check_volume`.
     requested_step: RequestedStep | None = None  # Only for a `RunLog`.
+    takedown_timing: TakedownTiming = TakedownTiming.IMMEDIATE
 
 
 class LogUser:
@@ -72,8 +74,9 @@ class LogUser:
         self._run = run
         self._last: LogRecord | None = None  # The record that the next start record follows.
         self._requested_id = run.requested_checkpoint_id
+        has_loaded_state = run.requested_checkpoint_id is not None
         self._reader = ResumeReader(
-            store, run.settings, run.corpora, run.requested_checkpoint_id is not None
+            store, run.settings, run.corpora, has_loaded_state, run.takedown_timing
         )
         self._segment_summary = SegmentSummary()  # As of the resumed checkpoint.
         self._has_written_file_tables = False
@@ -86,6 +89,13 @@ class LogUser:
             if self._run.record_volume:
                 self._run.record_volume()
             self._has_written_file_tables = True
+
+    def write_early_tables(self) -> None:
+        """Leave many new tables to the first commit, since they would delay the first reads."""
+        reader = self._reader
+        is_large = len(self._run.settings.sources) > _MAX_EARLY_TABLE_COUNT
+        if not is_large or reader.resumption or reader.exclusions or reader.takedown_objects:
+            self.write_file_tables()
 
     def delete_row_caches(self) -> None:
         delete_row_caches(self.store)
@@ -203,6 +213,7 @@ class RunLog(LogUser):
             confirm_new_location(self.store)
         is_point_recent = False  # `point` was read before the wait for the other workers.
         while True:
+            self._reader.finish_takedown_check()
             if self._run.requested_checkpoint_id is not None:
                 check_rollback_holds(self.store, self._last, point.entry)
             elif point.entry and self._reader.has_exclusions_for_replaced_build:

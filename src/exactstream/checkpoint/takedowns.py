@@ -5,6 +5,7 @@ another location has, so that a resume searches no build again. See journal/take
 """
 
 from collections.abc import Callable, Mapping
+from enum import Enum, auto
 from functools import cache, partial
 
 from exactstream.checkpoint.corpora import CorpusFiles, JobExclusions, RecordedRows
@@ -18,6 +19,14 @@ UnwrittenObjects = dict[str, Callable[[], bytes]]
 """By name, a `partial` that returns each object. The coordinator process calls it in rank 0."""
 
 _RESULT_PREFIX = f"{TAKEDOWN_DIRECTORY}/results/"
+
+
+class TakedownTiming(Enum):
+    """When a resume checks the takedowns. A large mixture needs a request for each source."""
+
+    IMMEDIATE = auto()
+    DEFERRED = auto()  # While the workers prefetch, and before the start record of a static run.
+    OMITTED = auto()  # For a standby of an elastic launch, which has passed the check.
 
 
 def get_takedown_name(record_key: str) -> str:

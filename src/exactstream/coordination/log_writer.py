@@ -50,7 +50,7 @@ class LogWriter:
 
     def start_maintenance(self) -> None:
         self._maintain_location()
-        self._submit_maintenance(self.run_log.write_file_tables, self._finish_maintenance)
+        self._submit_maintenance(self.run_log.write_early_tables, self._finish_maintenance)
         self._submit_maintenance(self.run_log.delete_row_caches, self._finish_maintenance)
 
     def commit_checkpoint(

@@ -224,7 +224,7 @@ class GroupLog(LogUser):
         with self._use_writer(run_number) as writer:
             writer.records.maintain_location(self._run.retained_checkpoint_count)
         if run_number == self._launch_run_number and not self._has_written_file_tables:
-            self.write_file_tables()
+            self.write_early_tables()
             self.delete_row_caches()
 
     def _read_point(self) -> ResumePoint:

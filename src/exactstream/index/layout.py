@@ -18,6 +18,7 @@ from exactstream.formats.base import Buffer, FileRecord, IntArray
 FORMAT_VERSION = 3  # Fingerprints and group keys hash it.
 LOG_VERSION = 4  # Of log records and roots, so that an earlier release cannot build past the log.
 KEYED_VERSION = 5  # Of the roots of builds with options that release 0.2 would ignore.
+CONTROL_PREFIX = "exactstream-"  # Of the root, the log and the lists of erased rows.
 ROOT_NAME = "exactstream-index"
 BACKUP_NAME = "exactstream-backup"
 COPY_DIRECTORY = "copies"

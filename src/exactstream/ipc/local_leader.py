@@ -16,7 +16,7 @@ import xxhash
 
 from exactstream.ipc.descriptors import close_in_forks
 
-_ANSWER_TIMEOUT_SECONDS = 3.0
+ANSWER_TIMEOUT_SECONDS = 3.0
 _ELECTION_SECONDS = 0.4
 _RETRY_SECONDS = 0.01
 _CREDENTIALS = struct.Struct("iII")
@@ -55,7 +55,7 @@ def accept_follower(listener: socket.socket, timeout_seconds: float) -> socket.s
     listener.settimeout(timeout_seconds)
     with ExitStack() as stack:
         follower = stack.enter_context(listener.accept()[0])
-        follower.settimeout(_ANSWER_TIMEOUT_SECONDS)
+        follower.settimeout(ANSWER_TIMEOUT_SECONDS)
         check_peer_user(follower)
         stack.pop_all()
     return follower
@@ -78,7 +78,7 @@ def _listen_at(address: str) -> socket.socket:
 def _connect_to(address: str) -> socket.socket:
     with ExitStack() as stack:
         leader = stack.enter_context(socket.socket(socket.AF_UNIX))
-        leader.settimeout(_ANSWER_TIMEOUT_SECONDS)
+        leader.settimeout(ANSWER_TIMEOUT_SECONDS)
         leader.connect(address)
         check_peer_user(leader)
         stack.pop_all()

@@ -22,6 +22,8 @@ def get_owned_splits(split_count: int, rank: int, world_size: int) -> range:
 
 def select_owned(values: list[T], split_ids: Sequence[int]) -> list[T]:
     """Return the entries of `values`, which has one per split or none, for `split_ids`."""
+    if isinstance(split_ids, range):
+        return values[split_ids.start : split_ids.stop : split_ids.step]
     return [values[split_id] for split_id in split_ids] if values else []
 
 

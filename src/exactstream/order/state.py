@@ -281,7 +281,8 @@ def select_owned_entries(
     entries: dict[K, dict[int, T]], split_ids: Sequence[int]
 ) -> dict[K, dict[int, T]]:
     """Limit `entries`, which are by source and split ID, to `split_ids`."""
-    return {source: {i: e[i] for i in split_ids if i in e} for source, e in entries.items()}
+    owned = set(split_ids)
+    return {source: {i: e[i] for i in sorted(e.keys() & owned)} for source, e in entries.items()}
 
 
 class SourceCursors(Struct, frozen=True):

@@ -3,6 +3,7 @@
 import logging
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from itertools import islice
 from typing import Any
 
@@ -34,7 +35,7 @@ from exactstream.order.state import (
 from exactstream.order.token_rows import convert_token_ids
 from exactstream.runtime.environment import detect_rank
 from exactstream.runtime.shared_roots import read_shared_roots
-from exactstream.storage import Location
+from exactstream.storage import Location, Store
 from exactstream.threads import map_requests
 from exactstream.transform.caller import TransformCaller
 from exactstream.validation import (
@@ -177,12 +178,16 @@ def _set_subset(source: Source, index: Index, file_tables: list[bytes | None]) -
 
 
 def open_sources(
-    sources: Mapping[str, Source], options: LoaderOptions, topology: Topology | None = None
+    sources: Mapping[str, Source],
+    options: LoaderOptions,
+    topology: Topology | None = None,
+    checkpoint_store: Store | None = None,
 ) -> dict[str, Index]:
     locations = [source.index_location for source in sources.values()]
     topology = topology or Topology(0, 1, 0, 1)
     worker, worker_count = topology.worker, None if topology.is_elastic else topology.worker_count
-    roots = read_shared_roots(locations, options.storage, worker, worker_count)
+    read_objects = partial(read_shared_roots, checkpoint_store=checkpoint_store)
+    roots = read_objects(locations, options.storage, worker, worker_count)
     pairs = list(zip(sources.values(), roots, strict=True))
     indexes = map_requests(lambda pair: _open_source(options, *pair), pairs, is_concurrent=True)
     opened = dict(zip(sources, indexes, strict=True))
@@ -194,7 +199,7 @@ def open_sources(
     builds = [(s, key) for s, index in limited for key in (index.fingerprint, s.added_after) if key]
     locations = [source.index_location for source, _ in builds]
     names = [get_file_table_name(fingerprint) for _, fingerprint in builds]
-    tables = iter(read_shared_roots(locations, options.storage, worker, worker_count, names))
+    tables = iter(read_objects(locations, options.storage, worker, worker_count, names))
     calls = [(s, index, [*islice(tables, 2 if s.added_after else 1)]) for s, index in limited]
     map_requests(lambda arguments: _set_subset(*arguments), calls, is_concurrent=True)
     return opened

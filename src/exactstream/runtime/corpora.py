@@ -18,6 +18,7 @@ from exactstream.index.deletion.equal_files import check_equal_files
 from exactstream.index.deletion.erased_rows import (
     check_erased_rows,
     check_recorded_rows,
+    lacks_takedowns,
     read_index_tombstones,
     select_erased_aliases,
 )
@@ -38,6 +39,8 @@ from exactstream.order.state import Exclusions, SourceSettings
 from exactstream.reading.pass_rows import read_pass_row_ids
 from exactstream.runtime.replaced_indexes import pin_source
 from exactstream.storage.posix import PosixStore
+
+MAX_UNLISTED_SOURCE_COUNT = 8  # Their reads are as fast as listings, and cheaper.
 
 logger = logging.getLogger(__name__)
 
@@ -133,10 +136,13 @@ class _Corpus:
         return self._get_build(source).edited_paths
 
     def check_erased_rows(self, source: SourceSettings, exclusions: Exclusions | None) -> str:
-        if source.is_used:
+        latest_index = self._latest_indexes[source.name]
+        if len(self._latest_indexes) > MAX_UNLISTED_SOURCE_COUNT and lacks_takedowns(latest_index):
+            self._tombstones = {}
+        elif source.is_used:
             self._tombstones = check_erased_rows(self._get_build(source).exclude_rows(exclusions))
         else:
-            self._tombstones = read_index_tombstones(self._latest_indexes[source.name])
+            self._tombstones = read_index_tombstones(latest_index)
         return compute_record_key(self._tombstones)
 
     def encode_takedown_record(self, latest_index: Index) -> bytes:

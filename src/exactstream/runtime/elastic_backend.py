@@ -11,7 +11,6 @@ from typing import Any
 import msgspec
 
 from exactstream.batch import Batch, find_boundary
-from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.past_runs import find_unskipped_step
 from exactstream.checkpoint.records import Checkpoint, encode_metadata
 from exactstream.checkpoint.run_log import NO_CHECKPOINT
@@ -25,6 +24,7 @@ from exactstream.runtime.balance import warn_about_idle_ranks
 from exactstream.runtime.elastic_run import ElasticRun
 from exactstream.runtime.group_delivery import GroupDelivery
 from exactstream.runtime.resources import LoaderResources
+from exactstream.runtime.shared_roots import read_shared_record
 from exactstream.runtime.state_dict import StateDictTracker, create_state_dict, get_checkpoint_id
 from exactstream.threads import wait_for_result
 from exactstream.validation import check_integer, check_number, check_rank
@@ -131,7 +131,8 @@ class ElasticBackend(LoaderBackend):
     def find_resumed_checkpoint(self) -> Checkpoint | None:
         if not self._resumed_checkpoints:
             assert self.resources.checkpoint_store
-            record = read_last_record(self.resources.checkpoint_store)
+            store, options = self.resources.checkpoint_store, self.resources.options.storage
+            record = read_shared_record(store, options)
             latest = record.latest if record else None
             self._resumed_checkpoints = [latest.to_checkpoint() if latest else None]
         return self._resumed_checkpoints[0]

@@ -11,6 +11,7 @@ from queue import SimpleQueue
 
 from msgspec.structs import replace
 
+from exactstream.checkpoint.takedowns import TakedownTiming
 from exactstream.coordination.messages import ErrorDescription, RunSettings
 from exactstream.elastic.group_log import GroupLog
 from exactstream.elastic.member import MemberSession
@@ -115,7 +116,10 @@ class ElasticRun(BaseRun):
     def create_group_log(self) -> GroupLog:
         settings = replace(self._settings, requested_checkpoint_id=self.requested_checkpoint_id)
         writer_id = self._launch.create_writer_id()
-        return GroupLog(self._store, create_run_log_settings(self._resources, settings, writer_id))
+        is_standby = self.group and self.group.membership.start
+        timing = TakedownTiming.OMITTED if is_standby else TakedownTiming.IMMEDIATE
+        log_settings = create_run_log_settings(self._resources, settings, writer_id, timing)
+        return GroupLog(self._store, log_settings)
 
     def join_group(self, request: JoinRequest) -> GroupDelivery:
         """Return once the group has started."""

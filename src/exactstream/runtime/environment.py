@@ -78,6 +78,13 @@ def detect_rank() -> tuple[int, int]:
     return 0, 1
 
 
+def read_process_start_time() -> float:
+    """Return a Unix time. Raise `OSError` on other systems than Linux."""
+    start_ticks = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[19])
+    age_seconds = time.clock_gettime(time.CLOCK_BOOTTIME) - start_ticks / os.sysconf("SC_CLK_TCK")
+    return time.time() - age_seconds
+
+
 def was_launched_before(unix_time: float) -> bool:
     """Return whether a launcher had started this process as a rank by `unix_time`. Linux only.
 
@@ -85,15 +92,14 @@ def was_launched_before(unix_time: float) -> bool:
     """
     try:
         variables = os.fsdecode(Path("/proc/self/environ").read_bytes()).split("\0")
-        start_ticks = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[19])
+        start_time = read_process_start_time()
     except OSError:
         return False
-    age_seconds = time.clock_gettime(time.CLOCK_BOOTTIME) - start_ticks / os.sysconf("SC_CLK_TCK")
     prefixes = tuple(
         f"{name}=" for name in ("RANK", *dict(_LAUNCHER_VARIABLES), *_RANK_ONLY_VARIABLES)
     )
     has_rank = any(variable.startswith(prefixes) for variable in variables)
-    return has_rank and time.time() - age_seconds < unix_time
+    return has_rank and start_time < unix_time
 
 
 def count_data_loader_workers() -> int:

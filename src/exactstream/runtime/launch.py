@@ -9,6 +9,7 @@ from functools import partial
 import xxhash
 
 from exactstream.checkpoint.run_log import RunLog, RunLogSettings
+from exactstream.checkpoint.takedowns import TakedownTiming
 from exactstream.coordination.messages import RunSettings
 from exactstream.coordination.transport.rendezvous import (
     SUBKEY_SEPARATOR,
@@ -18,7 +19,7 @@ from exactstream.coordination.transport.rendezvous import (
 )
 from exactstream.errors import ConfigurationError
 from exactstream.options import LoaderOptions
-from exactstream.runtime.corpora import describe_corpora
+from exactstream.runtime.corpora import MAX_UNLISTED_SOURCE_COUNT, describe_corpora
 from exactstream.runtime.environment import detect_launch_id
 from exactstream.runtime.process_group import find_process_group_rendezvous
 from exactstream.runtime.resources import LoaderResources
@@ -92,13 +93,15 @@ def _compute_key(identity: str) -> str:
 def create_run_log(resources: LoaderResources, settings: RunSettings) -> RunLog | None:
     if resources.checkpoint_store is None:
         return None
-    log_settings = create_run_log_settings(resources, settings, secrets.token_hex(16))
+    timing = TakedownTiming.DEFERRED if resources.saves_checkpoints else TakedownTiming.IMMEDIATE
+    log_settings = create_run_log_settings(resources, settings, secrets.token_hex(16), timing)
     return RunLog(resources.checkpoint_store, log_settings)
 
 
 def create_run_log_settings(
-    resources: LoaderResources, settings: RunSettings, writer_id: str
+    resources: LoaderResources, settings: RunSettings, writer_id: str, timing: TakedownTiming
 ) -> RunLogSettings:
+    """`timing` applies only to a large mixture."""
     assert resources.checkpoint_store
     corpora = describe_corpora(resources.pipeline.indexes, resources.exclusion_requests)
     indexes = list(resources.pipeline.indexes.values())
@@ -114,4 +117,5 @@ def create_run_log_settings(
         partial(check_volume, resources.checkpoint_store, indexes),
         partial(record_volume, resources.checkpoint_store, indexes),
         settings.requested_step,
+        timing if len(indexes) > MAX_UNLISTED_SOURCE_COUNT else TakedownTiming.IMMEDIATE,
     )

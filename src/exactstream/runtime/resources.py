@@ -72,7 +72,11 @@ class LoaderResources:
                 ),
             )
             cleanup.callback(self.launcher.close)
-            indexes = configuration.open_sources(sources, options, topology)
+            if checkpoint_location is not None:
+                self.checkpoint_store = open_store(checkpoint_location, options.storage)
+                cleanup.callback(self.checkpoint_store.close)
+            writable_store = self.checkpoint_store if saves_checkpoints else None
+            indexes = configuration.open_sources(sources, options, topology, writable_store)
             for index in indexes.values():
                 cleanup.callback(index.close)
             if job.packing and transform is None:
@@ -92,14 +96,12 @@ class LoaderResources:
             max_batch_size = max(apply_targets(job).batch_sizes)
             split_count = choose_split_count(max_batch_size, source_settings, job.packing)
             job = replace(job, sources=source_settings, default_split_count=split_count)
+            # Otherwise rank 0 resolves the exclusions, and sends them with each assignment.
             if checkpoint_location is None:
                 corpora = describe_corpora(indexes, requests)
                 _, exclusions = extend_exclusions(None, job, {}, corpora)
                 check_takedowns(None, job, exclusions, corpora)
                 indexes = {n: index.exclude_rows(exclusions.get(n)) for n, index in indexes.items()}
-            else:  # Rank 0 resolves the exclusions, and sends them with each worker's assignment.
-                self.checkpoint_store = open_store(checkpoint_location, options.storage)
-                cleanup.callback(self.checkpoint_store.close)
             self.pipeline = PipelineSettings(
                 job,
                 topology.rank,

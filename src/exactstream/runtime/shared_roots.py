@@ -8,23 +8,29 @@ import os
 import socket
 import sys
 import threading
+import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
+from functools import partial
 
 import msgspec
 
+from exactstream.checkpoint.log import read_last_record
+from exactstream.checkpoint.records import LogRecord
 from exactstream.elastic.launch import Launch, open_launch
 from exactstream.index.layout import ROOT_NAME
 from exactstream.ipc.broken_pipes import NO_SIGNAL_FLAG
-from exactstream.ipc.local_leader import accept_follower, elect_leader
-from exactstream.runtime.environment import detect_run_id
+from exactstream.ipc.local_leader import ANSWER_TIMEOUT_SECONDS, accept_follower, elect_leader
+from exactstream.runtime.environment import detect_run_id, read_process_start_time
+from exactstream.runtime.root_bundle import RootBundle, can_bundle
 from exactstream.storage import Location, StorageOptions, Store, open_store
 from exactstream.storage.locations import compute_storage_key
 from exactstream.threads import map_requests
 
 _MIN_WORKER_COUNT = 9  # A smaller job's reads do not load a store.
 _IDLE_TIMEOUT_SECONDS = 2.0
+_OBJECT_TIMEOUT_SECONDS = 0.1  # By which each object extends the wait for the leader.
 _WORKER_BYTES = 4
 
 # A worker's n-th loader shares only with the n-th of the others: an index may be rebuilt between.
@@ -37,11 +43,13 @@ def read_shared_roots(
     worker: int,
     worker_count: int | None,
     names: Sequence[str] = (),
+    checkpoint_store: Store | None = None,
 ) -> Sequence[bytes | None]:
     """Return the stored root of each index, or None where the caller must read it. Never raises.
 
     `names` selects another object of each index, such as its file table. `worker_count` is None
-    for an elastic worker, whose job can have any size.
+    for an elastic worker, whose job can have any size. Machines share many objects through a
+    writable `checkpoint_store`.
     """
     objects = list(zip(locations, names or [ROOT_NAME] * len(locations), strict=True))
 
@@ -52,9 +60,12 @@ def read_shared_roots(
     def read_objects() -> list[bytes]:
         return map_requests(lambda pair: read_object(*pair), objects, is_concurrent=True)
 
-    roots = None
+    roots, read = None, read_objects
     if any("://" in str(location) for location in locations):
-        roots = _share_read(repr(objects), read_objects, options, worker, worker_count)
+        if checkpoint_store and checkpoint_store.is_remote and can_bundle(locations):
+            read = partial(RootBundle(checkpoint_store, objects).read_objects, read_objects)
+        seconds = len(objects) * _OBJECT_TIMEOUT_SECONDS
+        roots = _share_read(repr(objects), read, options, worker, worker_count, seconds)
     return roots or [None] * len(locations)
 
 
@@ -67,12 +78,28 @@ def open_shared_launch(store: Store, options: StorageOptions | None) -> Launch:
     return open_launch(store)
 
 
+def read_shared_record(store: Store, options: StorageOptions | None) -> LogRecord | None:
+    """Return a record that was the log's last at some time since this process started."""
+
+    def read_record() -> list[bytes]:
+        return [msgspec.msgpack.encode((time.time(), read_last_record(store)))]
+
+    name = f"{store.location} record"
+    if store.is_remote and (values := _share_read(name, read_record, options, 0, None)):
+        read_time, record = msgspec.msgpack.decode(values[0], type=tuple[float, LogRecord | None])
+        with suppress(OSError):
+            if read_time >= read_process_start_time():
+                return record
+    return read_last_record(store)
+
+
 def _share_read(
     name: str,
     read: Callable[[], list[bytes]],
     options: StorageOptions | None,
     worker: int,
     worker_count: int | None,
+    extra_timeout_seconds: float = 0,
 ) -> list[bytes] | None:
     if sys.platform == "linux" and (worker_count or _MIN_WORKER_COUNT) >= _MIN_WORKER_COUNT:
         worker = worker if worker_count else os.getpid()
@@ -84,6 +111,7 @@ def _share_read(
             key += compute_storage_key(options).encode()
             if (election := elect_leader(key)).is_leader:
                 return _read_and_serve(election.socket, read, worker)
+            election.socket.settimeout(ANSWER_TIMEOUT_SECONDS + extra_timeout_seconds)
             return _request_roots(election.socket, worker)
     return None
 

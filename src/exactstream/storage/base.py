@@ -209,6 +209,9 @@ class Store(Protocol):
         concurrently. Each costs at least one request, and a request returns up to 1,000 names.
         """
 
+    def poll_prefix(self, prefix: str) -> list[str]:
+        """Return all names that start with the text `prefix`, or none unless one request can."""
+
     def is_empty(self) -> bool:
         """Return whether one request shows that the location has no objects. This is a hint."""
 

@@ -227,9 +227,8 @@ def _get_cached_client(url: StoreUrl, options: StorageOptions, _environment: obj
 
 
 def _get_environment() -> frozenset[tuple[str, str]]:
-    return frozenset(
-        item for item in os.environ.items() if item[0].startswith(_ENVIRONMENT_PREFIXES)
-    )
+    names = (name for name in os.environ if name.startswith(_ENVIRONMENT_PREFIXES))
+    return frozenset((name, os.environ.get(name, "")) for name in names)
 
 
 @contextmanager

@@ -4,6 +4,7 @@ import os
 import re
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from contextvars import copy_context
 from functools import partial
 from itertools import pairwise
@@ -23,7 +24,12 @@ from exactstream.storage.base import (
 from exactstream.storage.client import Backend, get_client
 from exactstream.storage.hedging import RequestRunner
 from exactstream.storage.location_config import select_location_options
-from exactstream.storage.remote_listing import ListingCheck, list_key_range, list_keys
+from exactstream.storage.remote_listing import (
+    ListingCheck,
+    list_key_prefix,
+    list_key_range,
+    list_keys,
+)
 from exactstream.storage.retry import Result, RetryingStore, TransientError
 from exactstream.storage.urls import parse_url
 from exactstream.storage.write_check import confirm_write
@@ -151,6 +157,14 @@ class RemoteStore(RetryingStore):
             list_range, ranges, is_concurrent=True, max_thread_count=_MAX_LISTING_THREAD_COUNT
         )
         return [key.removeprefix(self.url.key_prefix) for keys in key_lists for key in keys]
+
+    def poll_prefix(self, prefix: str) -> list[str]:
+        if self.url.service in ("s3", "gcs"):
+            start_key, key_prefix = self._get_key(prefix), self.url.key_prefix
+            request = partial(list_key_prefix, self._backend, key_prefix, start_key)
+            with suppress(Exception):  # For example, the reader lacks the permission to list.
+                return [key.removeprefix(key_prefix) for key in self._send_request(request, 0)]
+        return []
 
     def is_empty(self) -> bool:
         def request_first_key() -> bool:

@@ -46,6 +46,14 @@ def list_key_range(
     return list(keys if last_key is None else takewhile(last_key.__ge__, keys))
 
 
+def list_key_prefix(backend: Backend, directory_key: str, prefix: str) -> list[str]:
+    """Return the keys that extend `prefix`, or none if they do not end within the first chunk."""
+    chunks = backend.list(directory_key or None, offset=prefix, chunk_size=_RANGE_CHUNK_SIZE)
+    keys = [entry["path"] for entry in next(iter(chunks), ())]
+    selected = [key for key in keys if key.startswith(prefix)]
+    return selected if keys == sorted(keys) and len(selected) < _RANGE_CHUNK_SIZE else []
+
+
 class ListingCheck(NamedTuple):
     """Confirms the listing of `directory_key`, which is the location `url` or lies under it.
 

@@ -62,6 +62,9 @@ class RetryingStore(ABC):
             self._bytes_read, self._request_count, self._retry_count, self._hedge_count
         )
 
+    def poll_prefix(self, prefix: str) -> list[str]:
+        return []
+
     def close(self) -> None:
         self._closed.set()
 

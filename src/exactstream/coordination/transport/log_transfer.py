@@ -19,6 +19,10 @@ from exactstream.threads import DaemonThreadPool
 _STORE_REFERENCE = "store"
 
 
+class _Reference:
+    """Stands for the store or a function in a pickle."""
+
+
 class LogSender:
     """The base of the worker's service for the child. Blocking calls run in `thread_pool`."""
 
@@ -31,8 +35,10 @@ class LogSender:
         create_reference = self._create_reference
 
         class Pickler(pickle.Pickler):
-            def persistent_id(self, part: object) -> object:
-                return create_reference(part)
+            # Unlike `persistent_id`, it is not called for each of a state's millions of integers.
+            def reducer_override(self, part: object) -> Any:
+                reference = create_reference(part)
+                return NotImplemented if reference is None else (_Reference, (reference,))
 
         Pickler(stream := io.BytesIO()).dump(value)
         return stream.getvalue()
@@ -62,11 +68,14 @@ class LogReceiver:
         return self._open_store()
 
     def unpickle_value(self, data: bytes) -> Any:
-        store, call_parent = self.store, self._call_parent
+        def resolve_reference(reference: object) -> object:
+            is_store = reference == _STORE_REFERENCE
+            return self.store if is_store else partial(self._call_parent, reference)
 
         class Unpickler(pickle.Unpickler):
-            def persistent_load(self, reference: object) -> object:
-                return store if reference == _STORE_REFERENCE else partial(call_parent, reference)
+            def find_class(self, module_name: str, name: str) -> Any:
+                value = super().find_class(module_name, name)
+                return resolve_reference if value is _Reference else value
 
         return Unpickler(io.BytesIO(data)).load()
 

@@ -8,7 +8,7 @@ from exactstream.errors import DataError
 from exactstream.index.deletion.tombstone_list import Tombstones, is_file_erased, read_tombstones
 from exactstream.index.file_table import IndexedFile
 from exactstream.index.index_log import read_index_log
-from exactstream.index.layout import ROOT_NAME
+from exactstream.index.layout import CONTROL_PREFIX, ROOT_NAME
 from exactstream.index.optional_objects import allow_optional_objects
 from exactstream.index.reading.reader import Index, read_root
 from exactstream.index.shuffled.reader import create_tombstone_error
@@ -21,6 +21,15 @@ _MAX_LISTED_ROW_COUNT = 1000
 
 def read_index_tombstones(index: Index) -> Tombstones:
     return read_tombstones(allow_optional_objects(index.index_store, ROOT_NAME))
+
+
+def lacks_takedowns(latest_index: Index) -> bool:
+    """Return whether one listing shows that `check_erased_rows` would find nothing in four reads.
+
+    A list of erased rows precedes the log record that names it.
+    """
+    names = latest_index.index_store.poll_prefix(CONTROL_PREFIX) if latest_index.generation else []
+    return ROOT_NAME in names and not any("tombstones" in name for name in names)
 
 
 def check_erased_rows(index: Index) -> Tombstones:

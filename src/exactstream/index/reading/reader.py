@@ -166,7 +166,7 @@ class Index:
         self.location = index_store.location
         self.stores = [index_store] if callable(data_store) else [index_store, data_store]
         self.list_url: str | None = None
-        self.fingerprint = root.fingerprint
+        self.fingerprint, self.generation = root.fingerprint, root.generation
         self.row_count = root.row_count
         self.has_token_rows = root.token_row_count > 0
         self.has_copies, self.is_detached = root.sidecar_byte_count > 0, root.is_detached
