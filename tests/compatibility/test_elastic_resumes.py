@@ -12,12 +12,12 @@ from tests.support.elastic_jobs import ElasticJob
 
 __all__ = ["directory", "expected"]
 
-# The other jobs only add time, except "rolled_back", whose skip a static run must replay first.
+# The other jobs only add time. The skip of "rolled_back" needs a replay.
 SAMPLED_JOB_NAMES = {
-    "version_1": ["rebalanced", "packed_mixture_tail"],
+    "version_1": ["rebalanced", "packed_mixture_tail", "rolled_back"],
     "version_2": ["schedules", "retention"],
     "version_3": ["exclusions", "resolved_skips"],
-    "version_4": ["shuffled_copy"],
+    "version_4": ["shuffled_copy", "rolled_back"],
 }
 
 

@@ -35,6 +35,7 @@ from tests.support.balanced_jobs import (
 )
 from tests.support.elastic_jobs import describe_batch
 from tests.support.loader_jobs import create_corpus
+from tests.support.skip_jobs import run_steps, skip_steps
 
 PACKED = {"packing": PACKING, "transform": tokenize_row, "options": IN_TRAINER}
 VARIANTS = {
@@ -361,6 +362,28 @@ def test_skipped_steps_are_not_delivered(create_job):
     job.join_group(workers[::-1])
     job.step = 12
     job.train()
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        {"global_batch_size": ElasticBatchSize(16)},
+        {"packing": PACKING, "transform": tokenize_row, "collate": len},
+    ],
+    ids=["elastic", "forked_transform"],
+)
+@pytest.mark.usefixtures("without_step_log")
+def test_launch_replays_a_skip_that_the_step_log_lacks(create_job, arguments):
+    job = create_job(**arguments)
+    (_, checkpoint), (steps, _) = run_steps(job.arguments, 2), run_steps(job.arguments, 6)
+    skip_steps(job.arguments, checkpoint, range(3, 5))
+    job.join_group(job.start_workers(2), 2)
+    assert job.take_step()[0]["step"] == 2
+    if "packing" in arguments:
+        job.step = 5
+        job.train(3)
+    else:
+        assert set().union(*take_row_ids(job)).isdisjoint(steps[3] + steps[4])
 
 
 def take_row_ids(job, step_count=None):

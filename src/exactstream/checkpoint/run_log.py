@@ -245,8 +245,11 @@ class RunLog(LogUser):
         assert resumption
         resumption.add_result(result)
         if self.run_number:
-            self._reader.write_skip_objects()
+            self.store_skipped_rows()
         return resumption.create_point()
+
+    def store_skipped_rows(self) -> None:
+        self._reader.write_skip_objects()
 
     def commit_checkpoint(
         self, state: JobState, metadata_json: str, chunks: list[BadRowChunk]

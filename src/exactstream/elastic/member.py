@@ -35,6 +35,7 @@ from exactstream.elastic.messages import (
     PhaseProgress,
     Ping,
     Pong,
+    ReplayRequiredError,
     Window,
 )
 from exactstream.errors import GroupError, RolledBackError, RunSupersededError
@@ -215,7 +216,8 @@ class MemberSession:
             self._handle_end(message, is_leader)
         elif isinstance(message, JoinFailure):
             if self._join and message.join_number == self._join_number:
-                self._fail_join(message.error.to_error())
+                error = message.error.to_error()
+                self._fail_join(ReplayRequiredError(error) if message.needs_replay else error)
         elif isinstance(message, Coordinators):
             entry.listed_addresses = message.addresses
             self._coordinators.update_addresses()

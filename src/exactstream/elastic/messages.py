@@ -17,6 +17,7 @@ from exactstream.coordination.messages import (
     StopProposal,
     StopQuery,
 )
+from exactstream.errors import GroupError
 from exactstream.exchange.messages import PeerAddress, RelayedReply, RelayedRequest
 from exactstream.metrics import Stall
 from exactstream.order.events import (
@@ -239,9 +240,14 @@ class Pong(Message, frozen=True):
     is_awaited: bool = False  # Whether a stall may be due to this worker's pipelines.
 
 
+class ReplayRequiredError(GroupError):
+    """The step log lacks skipped steps. The first member replays them, and all join again."""
+
+
 class JoinFailure(Message, frozen=True):
     join_number: int
     error: ErrorDescription
+    needs_replay: bool = False  # The error is a `ReplayRequiredError`.
 
 
 class GroupStart(Message, frozen=True):

@@ -143,9 +143,7 @@ class PipelineLauncher:
                 [self._create_monitor(self.pool.calls, indexes, fail_run)] if self.pool else []
             )
             return StartedPipeline(LocalStepQueue(pipeline, state, stage), monitors)
-        if self._pickle_file:
-            self._pickle_file.seek(0)
-            self._pickled_caller = self._pickle_file.read()
+        self._read_pickle_file()
         start_process = partial(self._start_in_child, settings, state)
         if self._sharing_count > 1:
             row_form = (xxhash.xxh3_128_digest(self._pickled_caller), settings.lists_as_numpy)
@@ -179,8 +177,9 @@ class PipelineLauncher:
         if not self._uses_process:
             monitors = [self._create_monitor(pool.calls, indexes, fail_run)] if pool else []
             return LocalGroupClient(pool, request_count, send_output), monitors
+        self._read_pickle_file()
         handle, storage = self._take_process(), self._options.storage
-        self._pickled_caller = b""
+        self._move_pickle_to_file()
         monitor = self._create_monitor(handle.calls, indexes, fail_run)
         client = ProcessGroupClient(
             handle, self._forks, monitor, request_count, storage, send_output, fail_run
@@ -197,6 +196,11 @@ class PipelineLauncher:
         if self._pickle_file:
             self._pickle_file.close()
         self._pickled_caller = b""
+
+    def _read_pickle_file(self) -> None:
+        if self._pickle_file:
+            self._pickle_file.seek(0)
+            self._pickled_caller = self._pickle_file.read()
 
     def _move_pickle_to_file(self) -> None:
         """Free the memory of a large pickle, unless the temporary directory cannot hold it."""

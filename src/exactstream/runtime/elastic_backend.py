@@ -1,10 +1,12 @@
 """A loader whose rank and world size follow the groups that it joins."""
 
+import copy
 import logging
 import numbers
 from collections import Counter
 from collections.abc import Mapping
 from concurrent.futures import Future
+from contextlib import closing
 from dataclasses import replace
 from typing import Any
 
@@ -15,7 +17,7 @@ from exactstream.checkpoint.past_runs import find_unskipped_step
 from exactstream.checkpoint.records import Checkpoint, encode_metadata
 from exactstream.checkpoint.run_log import NO_CHECKPOINT
 from exactstream.elastic.member_group import JoinRequest
-from exactstream.elastic.messages import GroupStart, ModelPosition
+from exactstream.elastic.messages import GroupStart, ModelPosition, ReplayRequiredError
 from exactstream.errors import CheckpointError, ConfigurationError, GroupError
 from exactstream.metrics import LoaderMetrics
 from exactstream.runtime import configuration, misuse
@@ -24,6 +26,7 @@ from exactstream.runtime.balance import warn_about_idle_ranks
 from exactstream.runtime.elastic_run import ElasticRun
 from exactstream.runtime.group_delivery import GroupDelivery
 from exactstream.runtime.resources import LoaderResources
+from exactstream.runtime.run import Run
 from exactstream.runtime.shared_roots import read_shared_record
 from exactstream.runtime.state_dict import StateDictTracker, create_state_dict, get_checkpoint_id
 from exactstream.threads import wait_for_result
@@ -64,7 +67,7 @@ class ElasticBackend(LoaderBackend):
 
     def __init__(self, resources: LoaderResources, replica_index: int, replica_count: int) -> None:
         super().__init__(resources)
-        self._replica_index = replica_index
+        self._replica_index, self._replica_count = replica_index, replica_count
         self._state = StateDictTracker(resources)
         self._filtered_row_count, self._token_counts = 0, Counter[str]()
         self._resumed_checkpoints: list[Checkpoint | None] = []  # Has one entry once it is read.
@@ -107,7 +110,7 @@ class ElasticBackend(LoaderBackend):
         )
         job = configuration.choose_batch_sizes(self.resources.pipeline.job, world_size)
         self.run.lifecycle.check_running()
-        previous, group = self._started_group, self.run.join_group(request)
+        previous, group = self._started_group, self._join_after_replay(request)
         self._started_group, self._job = group, job
         self.last_batch_boundary, self.is_exhausted = None, False
         if request.rank == request.replica_index == 0:
@@ -255,6 +258,31 @@ class ElasticBackend(LoaderBackend):
             relayed_byte_count=run.fetcher.relayed_byte_count,
         )
         return run.owners.add_metrics(metrics)
+
+    def _join_after_replay(self, request: JoinRequest) -> GroupDelivery:
+        while True:
+            try:
+                return self.run.join_group(request)
+            except ReplayRequiredError:
+                if request.rank == request.replica_index == 0:
+                    self._replay_skips()
+
+    def _replay_skips(self) -> None:
+        """Lend the transform to a read-only static run. No group has started with this worker."""
+        previous, resources = self.run, copy.copy(self.resources)
+        resources.saves_checkpoints = False
+        resources.pipeline = replace(resources.pipeline, first_item_number=None)
+        resources.collator = resources.balance = resources.balance_settings = None
+        try:
+            previous.close()
+            with closing(Run(resources, previous.requested_checkpoint_id, None)) as run:
+                run.store_skipped_rows()
+        finally:
+            if not self.is_closed:
+                self.run = ElasticRun(self.resources, self._replica_count)
+                self.run.requested_checkpoint_id = previous.requested_checkpoint_id
+                if previous.is_stop_requested:
+                    self.run.request_stop()
 
     def _get_started_group(self) -> tuple[GroupDelivery, GroupStart]:
         if not ((group := self._started_group) and group.start):

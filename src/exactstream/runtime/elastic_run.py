@@ -59,7 +59,7 @@ class ElasticRun(BaseRun):
         self.counters = DeliveryCounters()
         self._stall_monitor = StallMonitor(self.counters, self.lifecycle, self._take_sample)
         self.requested_checkpoint_id: str | None = None
-        self._is_stop_requested = False
+        self.is_stop_requested = False
         self._original_check: OriginalCheck | None = None
         self._resources, self._store = resources, store
         self._settings = settings = RunSettings(
@@ -128,8 +128,8 @@ class ElasticRun(BaseRun):
         try:
             self.group = group
             if previous and previous.stop_participant.is_stopping:
-                self._is_stop_requested = True
-            if self._is_stop_requested:
+                self.is_stop_requested = True
+            if self.is_stop_requested:
                 group.stop_participant.is_requested = True
             self.call_with_time(self._session.join_group, group.membership)
             group.wait_for_start()
@@ -166,7 +166,7 @@ class ElasticRun(BaseRun):
             self._network.call_soon(self._session.announce_departure)
 
     def request_stop(self) -> None:
-        self._is_stop_requested = True
+        self.is_stop_requested = True
         if self.lifecycle.is_in_own_process and (group := self.group):
             group.stop_participant.is_requested = True
             self._network.call_soon(group.membership.request_stop)
@@ -196,7 +196,7 @@ class ElasticRun(BaseRun):
     @property
     def _is_stopping(self) -> bool:
         group = self.group
-        return self._is_stop_requested or bool(group and group.stop_participant.is_stopping)
+        return self.is_stop_requested or bool(group and group.stop_participant.is_stopping)
 
     def _announce_closing(self, active_error: BaseException | None) -> None:
         if self._original_check:

@@ -153,6 +153,12 @@ class Run(BaseRun):
             if session.restart_refusal:
                 raise session.restart_refusal
 
+    def store_skipped_rows(self) -> None:
+        """On rank 0 of a read-only run, wait for the replays and store their results."""
+        self.lifecycle.wait_until_started()
+        assert self._run_log
+        self._run_log.store_skipped_rows()
+
     def close_for_restart(self) -> None:
         self.close(None if self.lifecycle.is_started else RestartRequest())
 

@@ -41,6 +41,7 @@ from exactstream.elastic.messages import (
     LaunchFailure,
     OwnerReport,
     Position,
+    ReplayRequiredError,
 )
 from exactstream.errors import (
     CheckpointError,
@@ -308,10 +309,7 @@ class Leadership:
             if point.lineage:
                 self._launch = point, LogReplica(point.lineage, self._submit_log_task)
                 return
-            error = ConfigurationError(
-                "the step log lacks the steps of skip_steps, so they must be replayed. Start the "
-                "job once without elastic=True, or run `exactstream rollback --cancel-skips`"
-            )
+            error = ReplayRequiredError("the step log lacks the steps of skip_steps")
         while self._complete_groups:
             self._complete_groups.popleft().fail_joins(error)
 

@@ -12,6 +12,7 @@ from exactstream.elastic.messages import (
     Holding,
     JoinFailure,
     ModelPosition,
+    ReplayRequiredError,
     ServerHeartbeat,
 )
 from exactstream.errors import GroupError
@@ -150,7 +151,11 @@ def _get_member_index(join: GroupJoin) -> int:
 def fail_join(worker: Worker, error: BaseException) -> None:
     if join := worker.join:
         worker.join = None
-        worker.link.send_message(JoinFailure(join.join_number, ErrorDescription.from_error(error)))
+        description, needs_replay = (
+            ErrorDescription.from_error(error),
+            isinstance(error, ReplayRequiredError),
+        )
+        worker.link.send_message(JoinFailure(join.join_number, description, needs_replay))
 
 
 class JoinTable:
