@@ -19,6 +19,7 @@ _LAZY_MODULES = {
     "checkpoint.history": ("iterate_bad_rows", "list_checkpoints", "roll_back_to_checkpoint"),
     "checkpoint.records": ("Checkpoint",),
     "formats.csv_options": ("CsvOptions",),
+    "checkpoint.weight_requests": ("set_weights",),
     "formats.token_options": ("TokenFileOptions",),
     "index.build": ("build_index",),
     "index.deletion.exclusions": ("compile_excluded_row_ids",),
@@ -53,6 +54,7 @@ if TYPE_CHECKING:
         roll_back_to_checkpoint,
     )
     from exactstream.checkpoint.records import Checkpoint
+    from exactstream.checkpoint.weight_requests import set_weights
     from exactstream.formats.csv_options import CsvOptions
     from exactstream.formats.token_options import TokenFileOptions
     from exactstream.index.build import build_index
@@ -126,4 +128,5 @@ __all__ = [
     "remove_copies",
     "remove_file_copies",
     "roll_back_to_checkpoint",
+    "set_weights",
 ]

@@ -421,6 +421,29 @@ class Loader:
         """
         self._backend.load_state(state)
 
+    def set_weights(self, weights: Mapping[str, float], *, step: int | None = None) -> Future[int]:
+        """Change the weights of a mixture from one step on, on all ranks. Only rank 0 calls this.
+
+        It never blocks. The change is recorded in `checkpoint_location`, and a resume repeats it.
+
+        Args:
+            weights: By source name. The other sources keep theirs.
+            step: As in a schedule. The default is the first that the job has not prefetched.
+
+        Returns:
+            A future with that step. Go on training while it is pending. It raises
+            `ConfigurationError` for an invalid argument, or if the job has already planned `step`.
+
+        Raises:
+            ConfigurationError: The loader saves no checkpoints, or is another worker than rank 0.
+        """
+        if self.rank or self.replica_index:
+            raise ConfigurationError(
+                f"only rank 0 calls set_weights, for all ranks; got rank {self.rank} with "
+                f"replica_index={self.replica_index}"
+            )
+        return self._backend.set_weights(weights, step)
+
     def request_stop(self) -> None:
         """Make all workers agree on a step after which `should_stop` is True.
 

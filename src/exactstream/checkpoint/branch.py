@@ -18,6 +18,7 @@ from exactstream.checkpoint.skips import (
     SkipStore,
     describe_functions,
 )
+from exactstream.checkpoint.weight_requests import read_recorded_changes
 from exactstream.order.changes import find_weight_step
 from exactstream.order.comparison import ALL_STEPS, have_same_rows
 from exactstream.order.state import Samples, get_next_step
@@ -119,6 +120,10 @@ class Branch:
             tuple(self._iterate_samples(runs)),
             self._list_logged_runs(start, stop),
         )
+        if any(run.settings.is_mixture for run in runs):
+            number = self._manifest.state.phase.live_weights.number + 1
+            changes = read_recorded_changes(self._skip_store.store, number, self.run_number)
+            definition = replace(definition, weight_changes=tuple(changes))
         return replace(definition, samples=samples, logged_runs=logged_runs)
 
     def _list_logged_runs(self, start: int, stop: int) -> tuple[LoggedRun, ...]:

@@ -25,6 +25,7 @@ from exactstream.checkpoint.skips import (
     describe_functions,
     list_withheld_skips,
 )
+from exactstream.checkpoint.weight_requests import WeightRequest
 from exactstream.order.resume_checks import check_new_run
 from exactstream.order.row_changes import has_same_tokenization
 from exactstream.order.state import JobSettings, JobState, Samples, list_required_sources
@@ -37,6 +38,7 @@ class ResumePoint(NamedTuple):
     # The sources whose functions `entry` has no sample of. The run stores one before any step.
     unsampled_names: tuple[str, ...] = ()
     lineage: LineageStore | None = None  # None with `replay`, and without a checkpoint location.
+    weight_requests: tuple[WeightRequest, ...] = ()  # From the last one that `state` has.
 
     @property
     def item_number(self) -> int:

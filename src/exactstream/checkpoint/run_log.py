@@ -3,6 +3,7 @@
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
+from typing import cast
 
 from exactstream.checkpoint.bad_row_check import SegmentSummary
 from exactstream.checkpoint.bad_rows import BadRowChunk
@@ -36,6 +37,7 @@ from exactstream.checkpoint.resumption import ResumePoint
 from exactstream.checkpoint.rollback_guard import check_rollback_holds
 from exactstream.checkpoint.skip_replay import ReplayResult
 from exactstream.checkpoint.takedowns import TakedownTiming, write_takedown_objects
+from exactstream.checkpoint.weight_requests import read_weight_requests
 from exactstream.errors import CheckpointOutcomeUnknownError, DamagedCheckpointError
 from exactstream.order.state import JobSettings, JobState
 from exactstream.storage import Store, check_conditional_create
@@ -96,6 +98,12 @@ class LogUser:
         is_large = len(self._run.settings.sources) > _MAX_EARLY_TABLE_COUNT
         if not is_large or reader.resumption or reader.exclusions or reader.takedown_objects:
             self.write_file_tables()
+
+    def add_weight_requests(self, point: ResumePoint) -> ResumePoint:
+        if not self._run.settings.is_mixture:
+            return point
+        requests = read_weight_requests(self.store, point.state.phase.live_weights.number)
+        return point._replace(weight_requests=tuple(requests))
 
     def delete_row_caches(self) -> None:
         delete_row_caches(self.store)
@@ -218,7 +226,14 @@ class RunLog(LogUser):
                 check_rollback_holds(self.store, self._last, point.entry)
             elif point.entry and self._reader.has_exclusions_for_replaced_build:
                 self._check_state_is_final(point.entry)
-            if self._append_start_record(record := self._create_start_record(point.entry)):
+            record = self._create_start_record(point.entry)
+            is_appended, started = run_requests(
+                self.store,
+                partial(self._append_start_record, record),
+                partial(self.add_weight_requests, point),
+            )
+            if is_appended:
+                point = cast(ResumePoint, started)
                 break
             other = read_record(self.store, record.number)
             self._check_predecessor(other)
@@ -246,7 +261,7 @@ class RunLog(LogUser):
         resumption.add_result(result)
         if self.run_number:
             self.store_skipped_rows()
-        return resumption.create_point()
+        return self.add_weight_requests(resumption.create_point())
 
     def store_skipped_rows(self) -> None:
         self._reader.write_skip_objects()

@@ -21,6 +21,7 @@ from exactstream.checkpoint.skips import (
 from exactstream.errors import ConfigurationError, TransformError
 from exactstream.order.batch_sizes import find_schedule_position
 from exactstream.order.changes import find_weight_step
+from exactstream.order.live_weights import WeightChange
 from exactstream.order.schedule_base import compute_shares
 from exactstream.order.splits import count_positions
 from exactstream.order.state import JobSettings, JobState, get_job_epoch
@@ -49,6 +50,7 @@ class ReplayTask(Struct, frozen=True):
     stop_step: int
     stop_epoch: int = 0
     bad_rows: ListedBadRows = ListedBadRows()  # The workers raise if they find others.
+    weight_changes: tuple[WeightChange, ...] = ()
 
     def is_complete_at(self, step: int, epoch: int) -> bool:
         return (step, epoch) >= (self.stop_step, self.stop_epoch)
@@ -101,7 +103,8 @@ class SkipResolver:
         error_names = tuple(sorted({*run.settings.bad_row_errors, *settings.bad_row_errors}))
         replayed = replace(run.settings, max_bad_row_fraction=fraction, bad_row_errors=error_names)
         task = ReplayTask(None if replayed == settings else replayed, start, stop)
-        task = replace(task, bad_rows=self._definition.bad_rows)
+        changes = self._definition.weight_changes
+        task = replace(task, bad_rows=self._definition.bad_rows, weight_changes=changes)
         if later_runs:
             next_run = later_runs[0]
             task = replace(task, stop_step=next_run.step, stop_epoch=next_run.previous_stop_epoch)

@@ -5,7 +5,8 @@ other steps keep their rows. Any other run omits the steps' numbers, and withhol
 from the first step at which its order differs.
 
 A job that has had an elastic batch size always withholds the rows at once. Otherwise its order
-would depend on whether a run has the world size of the skip's definition.
+would depend on whether a run has the world size of the skip's definition. So does a job with live
+weights, which the settings do not describe.
 """
 
 import sys
@@ -56,6 +57,8 @@ def _find_withheld_step(
     definition = skip_store.read_definition(skip)
     schedules = (settings, *(run.settings for run in definition.runs))
     if definition.state.phase.schedule_origin or any(s.is_elastic for s in schedules):
+        return 0
+    if definition.weight_changes or definition.state.phase.live_weights.entries:
         return 0
     stop_step = _find_stop_step(skip_store, skip, withheld_skips, settings)
     # A run from the rollback's checkpoint chooses its own lane counts for the added sources.

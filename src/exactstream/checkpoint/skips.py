@@ -19,6 +19,7 @@ from exactstream.checkpoint.names import SKIP_DIRECTORY, SKIPPED_ROW_DIRECTORY
 from exactstream.checkpoint.records import CheckpointEntry, Skip
 from exactstream.errors import ConfigurationError, DamagedCheckpointError
 from exactstream.order import step_rows
+from exactstream.order.live_weights import WeightChange
 from exactstream.order.resume import create_resumed_state
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import IntArray
@@ -106,6 +107,7 @@ class SkipDefinition(Struct, frozen=True):
         samples: For each of `runs`, the known samples of the functions that it changed or added.
         later_order: That of the first checkpoint from `stop` on, or else of the branch's last one.
         logged_runs: The runs that had these steps, by ascending step.
+        weight_changes: Those that these runs have applied since the rollback's checkpoint.
     """
 
     start: int
@@ -121,6 +123,7 @@ class SkipDefinition(Struct, frozen=True):
     bad_rows: ListedBadRows = ListedBadRows()
     later_order: OrderSummary | None = None
     logged_runs: tuple[LoggedRun, ...] = ()
+    weight_changes: tuple[WeightChange, ...] = ()
 
     def add_samples(self, state: JobState, settings: JobSettings, first_index: int = 0) -> JobState:
         """Make a run with `settings` prove that it has the functions of `runs[first_index:]`.

@@ -28,6 +28,7 @@ COMMAND_SUMMARIES = {
     "verify": "check the logs of `consume` against the data files",
     "serve": "lend this machine's CPUs to a running elastic job",
     "status": "show where a job is and which ranks delay it",
+    "set-weights": "change the weights of a running mixture",
     "checkpoints": "list the saved checkpoints",
     "rollback": "make an older checkpoint the latest",
     "fork": "start an independent job from a checkpoint",

@@ -62,6 +62,7 @@ from exactstream.coordination.run_status import create_run_status
 from exactstream.coordination.stalls import StallCollector
 from exactstream.coordination.step_log_writer import StepLogWriter
 from exactstream.coordination.stopping import StopCollector
+from exactstream.coordination.weight_changer import WeightChanger, create_weight_queue
 from exactstream.errors import (
     ConfigurationError,
     CoordinationError,
@@ -112,7 +113,7 @@ class Coordinator:
             settings, self.membership, run_log, submit_task, self._start_run, self.abort_run
         )
         self.set_start_blocker = self._start.set_blocker
-        submit_maintenance = submit_maintenance or submit_task
+        self._submit_maintenance = submit_maintenance = submit_maintenance or submit_task
         self._location_check = (
             LocationCheck(lambda: run_log.store, submit_maintenance) if run_log else None
         )
@@ -127,6 +128,7 @@ class Coordinator:
         self._planner: AuditedPlanner | None = None
         self._collector: CheckpointCollector | None = None
         self._log_waits: LogWaits | None = None
+        self._weight_changer: WeightChanger | None = None
         self._time = 0.0  # The last `now`.
         self._departures: Departures | None = None
         self._exchange: ExchangePlanner | None = None
@@ -212,6 +214,7 @@ class Coordinator:
         self.remove_exited_workers(now, is_urgent=False)
         self._departures.check_confirmation()
         self._departures.check_exchange()
+        self._change_weights(now)
         self._advance_run()
         self._advance_step_log(is_timer=True)
         if self._planner:
@@ -469,6 +472,7 @@ class Coordinator:
             settings.replica_count,
             lambda worker: self.membership.members[worker].host_name,
         )
+        self._planner.weight_queue = create_weight_queue(point)
         self._collector = CheckpointCollector(
             settings, self._planner, self._timeouts.checkpoint_seconds, send_message
         )
@@ -499,8 +503,28 @@ class Coordinator:
             self._log_waits = LogWaits(writer, commit_checkpoint, send_message)
 
     def _start_step_log(self, point: ResumePoint) -> None:
-        if self._log_waits and self._run_log and point.lineage:
-            self._log_waits.writer.start(point.lineage, self._run_log.run_number)
+        planner, run_log, lineage = self._planner, self._run_log, point.lineage
+        if not (self._log_waits and planner and run_log and lineage):
+            return
+        planner.weight_queue = queue = create_weight_queue(point)
+        if (job := self._settings.job).is_mixture:
+            submit_task = self._submit_maintenance
+            self._weight_changer = WeightChanger(run_log.store, job, point, queue, submit_task)
+        if queue.list_pending(planner.phase):  # The logged steps may have other weights.
+            lineage = lineage.start_lineage()
+        self._log_waits.writer.start(lineage, run_log.run_number)
+
+    def _change_weights(self, now: float) -> None:
+        changer, planner, waits = self._weight_changer, self._planner, self._log_waits
+        if not (changer and planner and waits and waits.writer.is_at_head and self._run_log):
+            return
+        try:
+            if planner.weight_queue.list_pending(planner.phase):
+                planner.advance_round()
+        except Exception as error:
+            self.abort_run(error)
+        live = planner.phase.live_weights
+        changer.advance(now, self._run_log.run_number, live, has_ended=planner.is_finished)
 
     def _advance_step_log(self, *, is_timer: bool = False) -> None:
         if self._log_waits and not (self.error or self._is_shut_down):

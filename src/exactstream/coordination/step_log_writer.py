@@ -37,6 +37,7 @@ class StepLogWriter:
     Attributes:
         lineage: Set by `start`, and final once `log` is set.
         is_closing: Whether segments no longer wait for `SEGMENT_SECONDS`.
+        is_at_head: Whether no earlier run has logged items that this run has yet to plan.
         error: Why the run no longer extends the log. Its later checkpoints have no position.
     """
 
@@ -51,7 +52,7 @@ class StepLogWriter:
         self.lineage: LineageStore | None = None
         self.log: StepLog | None = None
         self.error: BaseException | None = None
-        self.is_busy = self.is_closing = False
+        self.is_busy = self.is_closing = self.is_at_head = False
         self._planner = planner
         planner.record_phase = self._add_phase
         self._submit_task = submit_task
@@ -167,6 +168,7 @@ class StepLogWriter:
         ):
             self.lineage = lineage = lineage.start_lineage(self._run_number)
             log = StepLog(lineage.lineage_id, lineage.settings, lineage.state)
+            self.is_at_head = True
         self._first_item = self._checked_item = lineage.item_number
         self._first_phase_index = index = log.find_phase_index(lineage.item_number)
         self._logged_phases += map(log.get_phase, range(index + 1, log.last_phase_index + 1))
@@ -181,7 +183,7 @@ class StepLogWriter:
             self._logged_phases += segment.phases
         self._has_lost_number = stored[0] is not own
         if not self._has_lost_number:
-            self._checked_item = own.stop_item
+            self._checked_item, self.is_at_head = own.stop_item, True
 
     def _check_items(self, log: StepLog, builder: SegmentBuilder, stop_item: int) -> None:
         if (start_item := self._checked_item) < stop_item:
@@ -202,7 +204,7 @@ class StepLogWriter:
 
     def _stop_logging(self, error: BaseException) -> None:
         logger.warning("This run no longer extends the step log: %s", error)
-        self.error, self._builder = error, None
+        self.error, self._builder, self.is_at_head = error, None, True
         self._early_reports.clear()
         self._own_phases.clear()
 

@@ -247,7 +247,7 @@ class GroupLog(LogUser):
         self._point_record = self._last
         if group and group.lineage_id == lineage.lineage_id and self._requested_id is None:
             self._launch_run_number = group.launch_run_number
-        return point._replace(lineage=lineage)
+        return self.add_weight_requests(point._replace(lineage=lineage))
 
     def _find_log_end(self) -> None:
         last = read_log_end(self.store, self._last)

@@ -132,6 +132,8 @@ class _Ownership:
         except TransformError as error:
             failure = OwnerFailure(self._offered_item, ErrorDescription.from_error(error))
             return self.record_outputs([failure])
+        if self.follower.is_overruled and self.stop_item is None:  # A new pipeline replaces it.
+            return [HoldingUpdate(0, 0)]
         return [summary] if summary else []
 
     def repeat_messages(self, logged_item: int) -> Iterator[Any]:

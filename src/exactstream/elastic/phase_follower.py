@@ -23,12 +23,15 @@ class PhaseFollower:
 
     Attributes:
         last_phase_index: That of the newest known phase, in the lineage.
+        is_overruled: Whether new weights start before a round that an earlier leader has confirmed.
         progress: The pipeline's last, with the lineage's phase index.
     """
 
     def __init__(self, grant: Grant, send_event: Callable[[PlannerEvent], None]) -> None:
         self.last_phase_index = self._phase_index = self._first_index = grant.phase_index
         self.progress: Progress | None = None
+        self.is_overruled = False
+        self._live_weights = grant.state.phase.live_weights
         self._send_event = send_event
         self._split_ids = grant.split_ids
         self._tables: dict[int, list[Ranges]] = dict(enumerate(grant.state.split_tables))
@@ -67,11 +70,14 @@ class PhaseFollower:
             TransformError: The phase ends before a round that an earlier leader has confirmed.
         """
         while not self._running_request and (end := self._ends.get(self._phase_index)):
-            if not (
-                self._reach_round(end.change.phase.first_round)
-                and self._request_summaries(*end.requests)
+            phase = end.change.phase
+            is_passed = phase.first_round < self._confirmed_round
+            self.is_overruled = is_passed and phase.live_weights != self._live_weights
+            if self.is_overruled or not (
+                self._reach_round(phase.first_round) and self._request_summaries(*end.requests)
             ):
                 return None
+            self._live_weights = phase.live_weights
             del self._ends[self._phase_index]
             self._phase_index += 1
             self._tables |= end.change.ranges

@@ -14,12 +14,14 @@ from exactstream.order.events import (
     SummaryReport,
     SummaryRequest,
 )
+from exactstream.order.live_weights import WeightQueue
 from exactstream.order.ownership import get_owned_splits, get_owner
 from exactstream.order.schedule import create_next_phase, create_schedule
 from exactstream.order.state import (
     NONDETERMINISM_MESSAGE,
     JobSettings,
     JobState,
+    Phase,
     SourceSettings,
 )
 from exactstream.order.transitions import PhaseTables, SourceSummaries, Transition, TransitionRules
@@ -52,6 +54,9 @@ class Planner:
     """Decides each phase from the `Sequencer` events of all workers.
 
     Worker `replica_index * world_size + rank` is a replica of `rank`.
+
+    Attributes:
+        weight_queue: Call `advance_round` after adding a change.
     """
 
     def __init__(
@@ -65,6 +70,7 @@ class Planner:
         self.start = state
         self.confirmed_round = state.slot // state.split_count
         self.phase_index = 0
+        self.weight_queue = WeightQueue()
         self._settings = settings
         self._world_size = world_size
         self._worker_count = world_size * replica_count
@@ -86,6 +92,10 @@ class Planner:
     def is_finished(self) -> bool:
         return not self._schedule.shares
 
+    @property
+    def phase(self) -> Phase:
+        return self._schedule.phase
+
     def handle_event(self, worker: int, event: SequencerEvent) -> None:
         """Process one event. An exception ends the run on every rank."""
         if isinstance(event, Progress):
@@ -95,6 +105,24 @@ class Planner:
             self._summaries[worker] = event.summaries
         if self._request and self._can_rebalance():
             self._rebalance_splits(self._request)
+
+    def advance_round(self) -> None:
+        """Confirm the round for which all workers are ready, or end the phase."""
+        if self._request or len(self._progress) < self._worker_count:
+            return
+        ready_round, is_exhausted = min(self._progress_counts)
+        if self._change_weights(ready_round):
+            return
+        has_advanced, self.confirmed_round = ready_round > self.confirmed_round, ready_round
+        if self._schedule.stale_tails:
+            self._send_request(self._schedule.stale_tails, needs_lengths=True)
+        elif ready_round == self._schedule.stop_round:
+            stop_slot = ready_round * self.start.split_count
+            self._change_phase(self._rules.end_phase(self._schedule, stop_slot))
+        elif is_exhausted:
+            self._request_summaries()
+        elif has_advanced:
+            self._broadcast_event(Confirmation(ready_round))
 
     def list_awaited_workers(self) -> list[int]:
         """Return the workers whose events the next confirmation needs."""
@@ -135,21 +163,37 @@ class Planner:
                 del self._progress_counts[key]
         self._progress[worker] = progress
         self._progress_counts[progress.ready_round, progress.exhausted_sources != ()] += 1
-        if len(self._progress) < self._worker_count:
-            return
-        if previous and (self.confirmed_round, False) in self._progress_counts:
-            return  # The minimum is unchanged, and finding it takes a pass over all rounds.
-        ready_round, is_exhausted = min(self._progress_counts)
-        has_advanced, self.confirmed_round = ready_round > self.confirmed_round, ready_round
-        if self._schedule.stale_tails:
-            self._send_request(self._schedule.stale_tails, needs_lengths=True)
-        elif ready_round == self._schedule.stop_round:
-            stop_slot = ready_round * self.start.split_count
-            self._change_phase(self._rules.end_phase(self._schedule, stop_slot))
-        elif is_exhausted:
-            self._request_summaries()
-        elif has_advanced:
-            self._broadcast_event(Confirmation(ready_round))
+        # Otherwise the minimum is unchanged, and finding it takes a pass over all rounds.
+        if not (previous and (self.confirmed_round, False) in self._progress_counts):
+            self.advance_round()
+
+    def _find_free_round(self) -> int:
+        """Return the first round in which a phase for new weights can start."""
+        return max(self.confirmed_round, -(-self.start.slot // self.start.split_count))
+
+    def _change_weights(self, ready_round: int) -> bool:
+        """Start a phase that has the queue's changes ahead of it. Return whether it did."""
+        queue, rules, schedule = self.weight_queue, self._rules, self._schedule
+        if not (changes := queue.list_pending(schedule.phase)) or schedule.stale_tails:
+            return False
+        if (first_round := self._find_free_round()) > ready_round:
+            return False
+        if first_round == schedule.stop_round:
+            return False
+        if not (isinstance(rules, RulesV2) and schedule.phase.order_version >= 3):
+            reason = "the job has order version 1 or 2; pass new weights at a resume"
+            queue.refusals |= {change.number: reason for change in changes}
+            return False
+        phase = schedule.create_next_phase(first_round * self.start.split_count)
+        for change in changes:
+            try:
+                phase = rules.add_weights(phase, change, queue.min_step)
+            except ConfigurationError as error:
+                queue.refusals[change.number] = str(error)
+        if is_changed := phase.live_weights != schedule.phase.live_weights:
+            self.confirmed_round = first_round
+            self._change_phase(Transition(phase, {}, {}))
+        return is_changed
 
     def _request_summaries(self) -> None:
         if self.confirmed_round * self.start.split_count < self.start.slot:
@@ -254,6 +298,8 @@ class Planner:
         old, split_count = self._phases[self.phase_index], self.start.split_count
         self.phase_index += 1
         self._phases[self.phase_index] = transition.apply_to(old)
+        if isinstance(self._rules, RulesV2) and phase.live_weights != old.phase.live_weights:
+            self._rules.follow_weights(phase)
         self._epoch_steps.end_phase(self._schedule, phase)
         self._schedule = create_schedule(phase, split_count)
         self._request = None

@@ -19,6 +19,7 @@ from exactstream.order.changes import (
     set_column_layout,
 )
 from exactstream.order.defaults import choose_lane_counts
+from exactstream.order.live_weights import merge_live_weights, remove_replaced_entries
 from exactstream.order.resume_checks import check_resumable, list_shortened_sources
 from exactstream.order.row_changes import apply_row_changes, start_withholding
 from exactstream.order.schedule import create_next_phase, create_schedule
@@ -56,6 +57,8 @@ def create_resumed_state(settings: JobSettings, saved: JobSettings, state: JobSt
     If `settings` equals `saved`, the run continues exactly as the one that saved `state` did.
     """
     check_resumable(settings, saved, state)
+    state = replace(state, phase=remove_replaced_entries(settings, saved, state.phase))
+    settings = merge_live_weights(settings, state.phase.live_weights)
     # Checkpoint formats 1 and 2 do not record `has_ended`.
     state = replace(state, has_ended=state.has_ended or not compute_shares(state.phase.sources))
     state = apply_row_changes(settings, saved, update_schedule_origin(settings, saved, state))

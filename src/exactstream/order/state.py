@@ -214,6 +214,14 @@ class DeferredSkip(Struct, frozen=True, order=True, array_like=True):
     key: str
 
 
+class LiveWeights(Struct, frozen=True, array_like=True):
+    """The last applied `WeightChange` with its step, and the source, step and weight of entries."""
+
+    number: int = 0
+    step: int = 0
+    entries: tuple[tuple[str, int, float], ...] = ()
+
+
 class Phase(Struct, frozen=True):
     """Consecutive rounds with the same split tables and the same schedule.
 
@@ -242,6 +250,7 @@ class Phase(Struct, frozen=True):
     first_batch_sizes: tuple[int, ...] = ()
     column_stride: int = 1
     schedule_origin: tuple[int, int] | None = None
+    live_weights: LiveWeights = LiveWeights()
 
     @property
     def column_layout(self) -> tuple[int, int]:

@@ -8,13 +8,21 @@ from itertools import groupby
 
 from msgspec.structs import replace
 
+from exactstream.errors import ConfigurationError
 from exactstream.order.batch_sizes import create_schedule_view
 from exactstream.order.changes import (
+    check_weights,
     count_built_items,
     find_weight_step,
     list_change_steps,
     set_column_layout,
     set_weights,
+)
+from exactstream.order.live_weights import (
+    WeightChange,
+    add_entries,
+    merge_live_weights,
+    select_weights,
 )
 from exactstream.order.mixer import Mixer
 from exactstream.order.row_changes import withhold_deferred_rows
@@ -146,7 +154,8 @@ class RulesV2:
     """
 
     def __init__(self, settings: JobSettings, state: JobState, first_item: int) -> None:
-        self._settings, state, consumed_count = create_schedule_view(settings, state)
+        self._arguments, state, consumed_count = create_schedule_view(settings, state)
+        self._settings = merge_live_weights(self._arguments, state.phase.live_weights)
         self._split_count = state.split_count
         self._set_reference_step(state, first_item - consumed_count)
         # Otherwise a round takes one row from every split, and equal lengths end in one round.
@@ -216,6 +225,36 @@ class RulesV2:
         phase, tables, _ = start_passes(phase, split_count)
         empty_table: list[Ranges] = [()] * split_count
         return Transition(phase, dict.fromkeys(ended, empty_table) | tables, {})
+
+    def add_weights(self, phase: Phase, change: WeightChange, min_step: int) -> Phase:
+        """Return `phase`, which has no item yet, with `change` at a step that starts later.
+
+        Raises:
+            ConfigurationError: The change is invalid, or its step has started.
+        """
+        state, item_count = self._state, phase.first_item - self._first_item
+        count_items = partial(count_built_items, self._settings, state)
+        last_step = max([state.step, *(steps.stop for steps in state.omitted_steps)]) + item_count
+        steps = range(state.step, last_step + 1)
+        next_step = steps.start + bisect_right(steps, item_count, key=count_items)
+        first_step = max(next_step, min_step * (change.argument_keys is None))
+        if (step := change.step or first_step) < first_step:
+            raise ConfigurationError(
+                f"step {step} is already planned; the first that can change is {first_step}"
+            )
+        weights = select_weights(self._arguments, change)
+        live = add_entries(phase.live_weights, change.number, step, weights, next_step - 1)
+        sources = merge_live_weights(self._arguments, live).sources
+        check_weights([(source.weight, source.weight_changes) for source in sources], step)
+        stop_item = self._first_item + count_items(step)
+        if phase.stop_item is not None:
+            stop_item = min(stop_item, phase.stop_item)
+        return replace(phase, live_weights=live, stop_item=stop_item)
+
+    def follow_weights(self, phase: Phase) -> None:
+        """Call this for each phase with other `live_weights` than the one before."""
+        self._settings = merge_live_weights(self._arguments, phase.live_weights)
+        self._set_reference_step(self._state, self._first_item)
 
     def _set_reference_step(self, state: JobState, first_item: int) -> None:
         """Record that `state.step` starts with `first_item`. Later steps are counted from there."""

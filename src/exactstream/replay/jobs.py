@@ -20,14 +20,23 @@ from exactstream.options import PrefetchOptions
 from exactstream.order.buffers import RowResults, SkippedRows
 from exactstream.order.events import PlannerEvent, ProbeRequest, SequencerEvent
 from exactstream.order.layout import LayoutCache
+from exactstream.order.live_weights import WeightChange, WeightQueue
 from exactstream.order.planner import Planner
 from exactstream.order.queues import CURSOR
 from exactstream.order.resume import create_resumed_state
 from exactstream.order.row_ranges import RowRanges
+from exactstream.order.schedule import create_next_phase
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.shuffle import IntArray, compute_offsets
 from exactstream.order.splits import count_positions
-from exactstream.order.state import BadRow, JobSettings, JobState, RowOutcome, list_required_sources
+from exactstream.order.state import (
+    BadRow,
+    JobSettings,
+    JobState,
+    LiveWeights,
+    RowOutcome,
+    list_required_sources,
+)
 from exactstream.order.steps import Step, StepBoundary
 from exactstream.pipeline.row_processor import RowProcessor
 from exactstream.pipeline.scheduler import Scheduler
@@ -53,6 +62,7 @@ class Interval(NamedTuple):
     steps: range  # The requested ones that it has.
     entries: Sequence[CheckpointEntry] = ()  # Those that list its bad rows.
     logged_run: LoggedRun | None = None
+    weight_changes: Sequence[WeightChange] = ()
 
 
 class InexactQueue(NamedTuple):
@@ -82,6 +92,7 @@ class SingleRankJob(ABC):
                 )
         self._events: deque[PlannerEvent] = deque()
         self._planner = Planner(self._settings, self._start, 1, lambda _, e: self._events.append(e))
+        self._planner.weight_queue = WeightQueue(list(interval.weight_changes))
 
     def iterate_steps(self, stop_step: int) -> Iterator[Step]:
         """Yield the steps that have items, until `stop_step` steps are consumed."""
@@ -282,7 +293,10 @@ class RowIdJob(SingleRankJob):
 def _describe_position(state: JobState) -> object:
     """Omit the numbers of rounds, which a resume or release 0.1 can shift without moving a row."""
     phase = state.phase
-    sources = tuple(replace(source, epoch_first_round=0) for source in phase.sources)
     slot = state.slot - phase.first_round * state.split_count
+    if phase.live_weights.number:  # The round in which a run took a change depends on timing.
+        phase = replace(create_next_phase(state), stop_item=None, live_weights=LiveWeights())
+        slot = 0
+    sources = tuple(replace(source, epoch_first_round=0) for source in phase.sources)
     phase = replace(phase, first_round=0, sources=sources)
     return slot, phase, state.split_tables, state.token_ranges

@@ -19,6 +19,7 @@ from exactstream.checkpoint.logged_steps import read_logged_steps
 from exactstream.checkpoint.manifest import read_manifest, read_settings_changes
 from exactstream.checkpoint.records import CheckpointEntry, Skip, find_fork_record
 from exactstream.checkpoint.skips import LoggedRun, RunOrder, SkipStore, list_saved_skips
+from exactstream.checkpoint.weight_requests import read_recorded_changes
 from exactstream.errors import CheckpointError, ConfigurationError
 from exactstream.index import Index
 from exactstream.order import step_rows
@@ -213,7 +214,10 @@ class StepReplayer:
         item_number = self._retained[index - 1].item_number if is_continued else 0
         logged_run = LoggedRun(start.step, entry.lineage_id, item_number)
         settings = _remove_unused_weights(change.settings, stop)
-        return Interval(settings, start, stop, skips, steps, entries, logged_run)
+        numbers = range(start.phase.live_weights.number + 1, stop.phase.live_weights.number + 1)
+        recorded = read_recorded_changes(self._store, numbers.start) if numbers else []
+        changes = [change for change in recorded if change.number in numbers]
+        return Interval(settings, start, stop, skips, steps, entries, logged_run, changes)
 
     def _find_unsaved_interval(self, steps: range) -> Interval:
         """Use the order in which a rollback would skip the first of `steps`."""
@@ -241,7 +245,8 @@ class StepReplayer:
         stop_step = min([steps.stop, *(r.step for r in branch.runs if r.step > steps.start)])
         steps = range(steps.start, stop_step)
         logged_run = next(iter(definition.logged_runs), None)
-        return Interval(run.settings, start, None, run.withheld_skips, steps, (), logged_run)
+        skips, changes = run.withheld_skips, definition.weight_changes
+        return Interval(run.settings, start, None, skips, steps, (), logged_run, changes)
 
     def _select_builds(self, indexes: Mapping[str, Index], state: JobState) -> dict[str, Index]:
         """Return the builds that `state` names, where they exist, with its exclusions."""

@@ -3,15 +3,19 @@
 from abc import ABC, abstractmethod
 from collections.abc import Mapping
 from concurrent.futures import Future
+from copy import copy
+from functools import partial
 from typing import Any
 
 from exactstream.batch import Batch, find_boundary
 from exactstream.checkpoint.records import Checkpoint
+from exactstream.checkpoint.weight_requests import wait_for_step, write_weight_request
 from exactstream.errors import ConfigurationError
 from exactstream.metrics import LoaderMetrics
 from exactstream.order.steps import StepBoundary
 from exactstream.runtime.base_run import BaseRun
 from exactstream.runtime.resources import LoaderResources
+from exactstream.threads import DaemonThreadPool
 
 _MISSING_BATCH_MESSAGE = (
     "after_batch is required once the loader has returned a batch, because the loop may not have "
@@ -38,6 +42,8 @@ class LoaderBackend(ABC):
         self.batch_owner = object()
         self.last_batch_boundary: StepBoundary | None = None
         self.is_exhausted = self.is_closed = False
+        self._weight_writer = DaemonThreadPool(1, "weight-request", shrinks=True)
+        self._weight_waiter = DaemonThreadPool(1, "weight-answer", shrinks=True)
 
     @abstractmethod
     def wait_until_started(self) -> None: ...
@@ -87,6 +93,17 @@ class LoaderBackend(ABC):
 
     @abstractmethod
     def get_metrics(self) -> LoaderMetrics: ...
+
+    def set_weights(self, weights: Mapping[str, float], step: int | None) -> Future[int]:
+        if not ((store := self.resources.checkpoint_store) and self.resources.saves_checkpoints):
+            raise ConfigurationError("set_weights needs a checkpoint_location and read_only=False")
+        self.wait_until_started()
+        self.run.lifecycle.check_running()
+        write = partial(write_weight_request, store, copy(weights), step)
+        request = self._weight_writer.submit_task(write)
+        return self._weight_waiter.submit_task(
+            lambda: wait_for_step(store, request.result(), lambda: self.is_closed)
+        )
 
     def close(self, error: BaseException | None, active_error: BaseException | None) -> None:
         """The arguments are those of `BaseRun.close`."""

@@ -21,6 +21,7 @@ from exactstream.coordination.messages import (
     RunSettings,
 )
 from exactstream.coordination.quorum import create_refusal
+from exactstream.coordination.weight_changer import WeightChanger
 from exactstream.elastic.checkpoints import END_REASON, GroupCheckpoints
 from exactstream.elastic.coordinator.group import Group
 from exactstream.elastic.coordinator.group_start import GroupStarter, refuse_other_settings
@@ -101,6 +102,7 @@ class Leadership:
         self._is_reading_launch = self._is_checking_log = False
         self._complete_groups: deque[PendingGroup] = deque()
         self._starter: GroupStarter | None = None
+        self._weight_changer: WeightChanger | None = None  # Of `production`.
         self._standbys = Standbys(coordinator_id)
         self._last_group: Group | None = None
         self._open_checkpoints = OpenCheckpoints()
@@ -222,6 +224,10 @@ class Leadership:
             self.group.update_stall(now)
             for worker in self.servers.list_new_workers(self.group.production):
                 self._admit_server(worker, self.group, None)
+        if (group := self.group) and self._weight_changer and not self._starter:
+            span = group.production.log.last_span
+            live, has_ended = span.phase.live_weights, not span.schedule.shares
+            self._weight_changer.advance(now, group.run_number, live, has_ended=has_ended)
         if self.group and now >= self._standby_time:
             self._standby_time = now + _STANDBY_SECONDS
             self._standbys.update_hosts([w for _, w in sorted(self.group.members.items())], now)
@@ -405,6 +411,10 @@ class Leadership:
         servers = self.servers.list_new_workers(production)
         if is_takeover:
             production.adopt_holdings([*members.values(), *servers])
+        if is_takeover and (job := self._group_log.job).is_mixture:
+            self._weight_changer = WeightChanger(
+                self._group_log.store, job, point, production.weight_queue, self._submit_log_task
+            )
         self.group = self._last_group = group = Group(
             run_number, self._settings, join, members, production, position, self._timeouts, now
         )

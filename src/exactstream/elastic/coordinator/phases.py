@@ -74,6 +74,8 @@ class MergedPlanner(Planner):
             return
         if not self._request:
             self._merge_progress()
+        if not self.unlogged_phase and self.weight_queue.list_pending(self.phase):
+            self.advance_round()
         while (request := self._request) and self._is_audit_idle():
             if not ((last := self._unsummarized.find_lowest()) and self._has_summary(last)):
                 break
@@ -96,6 +98,9 @@ class MergedPlanner(Planner):
     @property
     def _lineage_index(self) -> int:
         return self._first_index + self.phase_index
+
+    def _find_free_round(self) -> int:
+        return max(super()._find_free_round(), self.progress.confirmed_round)
 
     def _has_summary(self, ownership: Ownership) -> bool:
         summary, key = ownership.summary, (self._lineage_index, self._request)
@@ -133,7 +138,8 @@ class MergedPlanner(Planner):
 
     def _repeat_phase(self, logged: LoggedPhase) -> None:
         self.confirmed_round = logged.phase.first_round
-        if not logged.requests:  # The rules count steps from the last start of an epoch.
+        if not (logged.requests or self._settings.is_mixture):
+            # The rules count steps from the last start of an epoch.
             self._rules.end_phase(self._schedule, self.confirmed_round * self.start.split_count)
         self._change_phase(Transition(logged.phase, logged.split_tables, logged.token_ranges))
         self.unlogged_phase = None

@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from exactstream.checkpoint.resumption import ResumePoint
+from exactstream.coordination.weight_changer import create_weight_queue
 from exactstream.elastic.audit import GroupAuditor
 from exactstream.elastic.checkpoints import NextBlockTable
 from exactstream.elastic.coordinator.dealer import Dealer
@@ -58,6 +59,7 @@ class Production:
         self.empty_state = point.state.select_splits([])
         self.omitted_steps = point.state.omitted_steps
         self.skipped_steps = [range(*s) for s in point.entry.skipped_steps] if point.entry else []
+        self.weight_queue = create_weight_queue(point)
         self._job = job
         self._point = point
         self._replica = replica
@@ -214,6 +216,7 @@ class Production:
         planner = MergedPlanner(
             self._job, self.log, self._position, self.table, lambda: self.auditor.is_idle
         )
+        planner.weight_queue = self.weight_queue
         planner.handle_segment()
         return planner
 
@@ -222,8 +225,13 @@ class Production:
         self._segment_number = log.next_segment_number
         last_index, own = log.last_phase_index, planner.unlogged_phase
         has_phases = last_index > planner.progress.phase_index
-        if has_phases and not (own and own == log.get_phase(last_index)):
-            self._planner = self._create_planner()  # Another coordinator has written them.
+        if has_phases:
+            is_overruled = own != log.get_phase(last_index)
+        else:  # Only a phase for new weights can precede items of another coordinator.
+            first_item = log.last_span.find_round_item(own.phase.first_round) if own else math.inf
+            is_overruled = first_item < log.head_item
+        if is_overruled:
+            self._planner = self._create_planner()
         else:
             planner.handle_segment()
         for ownership in self.table.open.values():  # The log may now contradict its last report.
