@@ -7,6 +7,7 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 from itertools import repeat
 
+from tests.simulation.elastic.live_weights import WeightSimulation
 from tests.simulation.elastic.simulation import ElasticSimulation
 from tests.simulation.runner import Summary, run_schedules
 from tests.simulation.simulation import Simulation
@@ -51,12 +52,14 @@ def main():
     parser = argparse.ArgumentParser(prog="python -m tests.simulation", description=__doc__)
     parser.add_argument("--seed", type=int, help="replay one schedule and print its events")
     parser.add_argument("--elastic", action="store_true", help="simulate jobs that resize in place")
+    parser.add_argument("--weights", action="store_true", help="also change their weights live")
     parser.add_argument("--verbose", action="store_true", help="also print elastic messages")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--schedule-count", type=int, default=100_000)
     parser.add_argument("--process-count", type=int, default=min(12, os.cpu_count()))
     arguments = parser.parse_args()
     simulation_type = ElasticSimulation if arguments.elastic else Simulation
+    simulation_type = WeightSimulation if arguments.weights else simulation_type
     if arguments.seed is not None:
         simulation_type.is_verbose = arguments.verbose
         replay_schedule(simulation_type(arguments.seed))

@@ -43,10 +43,10 @@ def omit_exclusions(settings):
 class Workload:
     """A job of about ten steps, so that most steps are near a rebalance or an epoch's end."""
 
-    def __init__(self, random, order_versions=(1, 2, 3)):
+    def __init__(self, random, order_versions=(1, 2, 3), mixture_share=0.35):
         self._random = random
         self.order_version = random.choice(order_versions)
-        is_mixture, is_packed = random.random() < 0.35, random.random() < 0.35
+        is_mixture, is_packed = random.random() < mixture_share, random.random() < 0.35
         names = ["a", "b", "c"][: random.randint(2, 3)] if is_mixture else ["default"]
         packing = (
             PackingSettings(random.randint(2, _MAX_SEQUENCE_LENGTH), None) if is_packed else None

@@ -121,7 +121,7 @@ class Branch:
             self._list_logged_runs(start, stop),
         )
         if any(run.settings.is_mixture for run in runs):
-            number = self._manifest.state.phase.live_weights.number + 1
+            number = self._manifest.state.phase.live_weights.number
             changes = read_recorded_changes(self._skip_store.store, number, self.run_number)
             definition = replace(definition, weight_changes=tuple(changes))
         return replace(definition, samples=samples, logged_runs=logged_runs)

@@ -5,7 +5,7 @@ import re
 import time
 from collections.abc import Callable, Mapping
 from contextlib import closing
-from itertools import count
+from itertools import count, takewhile
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -19,11 +19,10 @@ from exactstream.checkpoint.records import StartRecord
 from exactstream.errors import ConfigurationError, CoordinationError
 from exactstream.order.live_weights import WeightChange, check_source_names
 from exactstream.storage import Location, StorageOptions, Store, open_store
-from exactstream.threads import map_requests
 from exactstream.validation import check_integer, check_number
 
 POLL_SECONDS = 1.0  # How often a mixture's coordinator looks for the next request.
-_NAME = re.compile(rf"{WEIGHT_DIRECTORY}/([0-9]{{12}})/(request|[0-9]{{12}})")
+_NAME = re.compile(rf"{WEIGHT_DIRECTORY}/([0-9]{{12}})-request")
 
 
 class WeightAnswer(Struct, frozen=True):
@@ -46,58 +45,52 @@ class WeightRequest(NamedTuple):
         return bool(self.answer and self.answer.refusal)
 
 
-def _get_directory(number: int) -> str:
-    return f"{WEIGHT_DIRECTORY}/{number:012d}"
+def _get_name(number: int, kind: str) -> str:
+    return f"{WEIGHT_DIRECTORY}/{number:012d}-{kind}"
 
 
-def _list_last_answers(store: Store, directory: str) -> dict[int, str | None]:
-    """Return the name of each request's answer. That of a superseded run yields to a newer one."""
-    names: dict[int, str | None] = {}
-    for match in filter(None, (_NAME.fullmatch(o.name) for o in store.list_objects(directory))):
-        names[int(match[1])] = names.get(int(match[1])) if match[2] == "request" else match[0]
-    return names
+def _find_answer(store: Store, number: int) -> WeightAnswer | None:
+    try:
+        return read_object(store, _get_name(number, "answer"), WeightAnswer)
+    except FileNotFoundError:
+        return None
 
 
-def _read_request(store: Store, number: int, answer_name: str | None) -> WeightRequest:
-    change = read_object(store, f"{_get_directory(number)}/request", WeightChange)
-    answer = read_object(store, answer_name, WeightAnswer) if answer_name else None
-    if answer and not answer.refusal:
+def find_weight_request(store: Store, number: int) -> WeightRequest | None:
+    try:
+        change = read_object(store, _get_name(number, "request"), WeightChange)
+    except FileNotFoundError:
+        return None
+    if (answer := _find_answer(store, number)) and not answer.refusal:
         change = replace(change, step=answer.step, argument_keys=answer.argument_keys)
     return WeightRequest(change, answer)
 
 
-def read_weight_requests(store: Store, first_number: int) -> list[WeightRequest]:
-    names = _list_last_answers(store, WEIGHT_DIRECTORY)
-    return map_requests(
-        lambda number: _read_request(store, number, names[number]),
-        [number for number in names if number >= first_number],
-        is_concurrent=store.has_high_latency,
-    )
+def read_weight_requests(store: Store, last_number: int) -> list[WeightRequest]:
+    """Return the requests after `last_number`, preceded by that one unless a fork lacks it."""
+    last = find_weight_request(store, last_number) if last_number else None
+    later = (find_weight_request(store, number) for number in count(last_number + 1))
+    return list(filter(None, [last, *takewhile(bool, later)]))
 
 
 def read_recorded_changes(
-    store: Store, first_number: int, run_number: float = math.inf
+    store: Store, last_number: int, run_number: float = math.inf
 ) -> list[WeightChange]:
-    """Return those that the runs up to `run_number` have applied."""
+    """Return those after `last_number` that the runs up to `run_number` have applied."""
     return [
         change
-        for change, answer in read_weight_requests(store, first_number)
+        for change, answer in read_weight_requests(store, last_number)
         if answer and not answer.refusal and answer.run_number <= run_number
+        if change.number > last_number
     ]
 
 
-def find_weight_request(store: Store, number: int) -> WeightRequest | None:
-    """An absent one costs a single read."""
-    try:
-        request = _read_request(store, number, None)
-    except FileNotFoundError:
-        return None
-    name = _list_last_answers(store, _get_directory(number)).get(number)
-    return _read_request(store, number, name) if name else request
-
-
 def write_weight_answer(store: Store, number: int, answer: WeightAnswer) -> None:
-    store.write_object(f"{_get_directory(number)}/{answer.run_number:012d}", encode_object(answer))
+    """The answer of a superseded run yields to that of a newer one."""
+    name, data = _get_name(number, "answer"), encode_object(answer)
+    stored = None if store.create_object(name, data) else _find_answer(store, number)
+    if stored and stored.run_number < answer.run_number:
+        store.write_object(name, data)
 
 
 def write_weight_request(store: Store, weights: Mapping[str, float], step: int | None) -> int:
@@ -113,20 +106,21 @@ def write_weight_request(store: Store, weights: Mapping[str, float], step: int |
     starts = (r for r in iterate_takeovers(store, last, 0) if isinstance(r, StartRecord))
     if (start := next(starts, None)) and start.settings:
         check_source_names(start.settings, checked)
-    last_number = max(_list_last_answers(store, WEIGHT_DIRECTORY), default=0)
+    matches = (_NAME.fullmatch(info.name) for info in store.list_objects(WEIGHT_DIRECTORY))
+    last_number = max((int(match[1]) for match in matches if match), default=0)
     if not last_number and last.latest:  # A fork continues the numbers of its original.
         last_number = read_manifest(store, last.latest).state.phase.live_weights.number
     changes = (WeightChange(number, checked, step) for number in count(last_number + 1))
     return next(
         change.number
         for change in changes
-        if store.create_object(f"{_get_directory(change.number)}/request", encode_object(change))
+        if store.create_object(_get_name(change.number, "request"), encode_object(change))
     )
 
 
 def wait_for_step(store: Store, number: int, is_over: Callable[[], bool]) -> int:
     """Return the step of a request. Raise if a run has refused it, or once the wait `is_over`."""
-    while not ((request := find_weight_request(store, number)) and (answer := request.answer)):
+    while not (answer := _find_answer(store, number)):
         time.sleep(POLL_SECONDS / 4)
         if is_over():
             raise CoordinationError(

@@ -214,9 +214,9 @@ class StepReplayer:
         item_number = self._retained[index - 1].item_number if is_continued else 0
         logged_run = LoggedRun(start.step, entry.lineage_id, item_number)
         settings = _remove_unused_weights(change.settings, stop)
-        numbers = range(start.phase.live_weights.number + 1, stop.phase.live_weights.number + 1)
-        recorded = read_recorded_changes(self._store, numbers.start) if numbers else []
-        changes = [change for change in recorded if change.number in numbers]
+        first, last = (s.phase.live_weights.number for s in (start, stop))
+        recorded = read_recorded_changes(self._store, first) if first < last else []
+        changes = [change for change in recorded if change.number <= last]
         return Interval(settings, start, stop, skips, steps, entries, logged_run, changes)
 
     def _find_unsaved_interval(self, steps: range) -> Interval:

@@ -50,13 +50,15 @@ class ElasticSimulation(Simulation):
     delays_later_requests = True
     is_verbose = False
     fault_injector_type = ElasticFaultInjector
+    mixture_share = 0.35
+    constants = _CONSTANTS
 
     def __init__(self, seed):
         self.random = self.host_random = generator = random.Random(f"elastic {seed}")
         self.scheduler, self.main_thread = Scheduler(), getcurrent()
         self.statistics, self.trace = Counter(), []
         self.launches, self.groups, self.workers, self.coordinators = [], [], {}, {}
-        self.workload = Workload(generator, self.order_versions)
+        self.workload = Workload(generator, self.order_versions, self.mixture_share)
         self.monitor = Monitor(self)
         self.faults = self.fault_injector_type(self)
         self.store_blocked_until, self.disturbed_until, self.step_time = 0.0, -1.0, 0.0
@@ -114,7 +116,7 @@ class ElasticSimulation(Simulation):
         kind = self.workload.kind + ", ElasticBatchSize" * self._job.is_elastic
         self.statistics[f"schedules: {kind}"] += 1
         with ExitStack() as stack:
-            for name, values in _CONSTANTS.items():
+            for name, values in self.constants.items():
                 if self.random.random() < 0.4:
                     stack.enter_context(patch(name, self.random.choice(values)))
             interval = self.random.choice([1, 2, 16])
