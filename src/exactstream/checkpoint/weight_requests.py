@@ -9,7 +9,6 @@ from itertools import count, takewhile
 from typing import NamedTuple
 
 from msgspec import Struct
-from msgspec.structs import replace
 
 from exactstream.checkpoint.encoding import encode_object, read_object
 from exactstream.checkpoint.log import iterate_takeovers, read_last_record
@@ -35,14 +34,10 @@ class WeightAnswer(Struct, frozen=True):
 
 
 class WeightRequest(NamedTuple):
-    """With an `answer` that is no refusal, `change` has its step and its `argument_keys`."""
+    """With an `answer`, `change` has its step and its `argument_keys`, or else no weights."""
 
     change: WeightChange
     answer: WeightAnswer | None
-
-    @property
-    def is_refused(self) -> bool:
-        return bool(self.answer and self.answer.refusal)
 
 
 def _get_name(number: int, kind: str) -> str:
@@ -61,8 +56,9 @@ def find_weight_request(store: Store, number: int) -> WeightRequest | None:
         change = read_object(store, _get_name(number, "request"), WeightChange)
     except FileNotFoundError:
         return None
-    if (answer := _find_answer(store, number)) and not answer.refusal:
-        change = replace(change, step=answer.step, argument_keys=answer.argument_keys)
+    if answer := _find_answer(store, number):
+        weights = {} if answer.refusal else change.weights
+        change = WeightChange(number, weights, answer.step, answer.argument_keys)
     return WeightRequest(change, answer)
 
 

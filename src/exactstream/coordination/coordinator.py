@@ -523,8 +523,7 @@ class Coordinator:
                 planner.advance_round()
         except Exception as error:
             self.abort_run(error)
-        live = planner.phase.live_weights
-        changer.advance(now, self._run_log.run_number, live, has_ended=planner.is_finished)
+        changer.advance(now, self._run_log.run_number, planner.phase)
 
     def _advance_step_log(self, *, is_timer: bool = False) -> None:
         if self._log_waits and not (self.error or self._is_shut_down):

@@ -15,8 +15,11 @@ from exactstream.checkpoint.weight_requests import (
 )
 from exactstream.coordination.log_writer import SubmitTask
 from exactstream.order.live_weights import WeightQueue, describe_weight_arguments
-from exactstream.order.state import JobSettings, LiveWeights
+from exactstream.order.schedule_base import compute_shares
+from exactstream.order.state import JobSettings, Phase
 from exactstream.storage import Store
+
+_UNKNOWN_REASON = "an earlier coordinator found its step planned, or its weights invalid"
 
 logger = logging.getLogger(__name__)
 
@@ -25,7 +28,7 @@ def create_weight_queue(point: ResumePoint) -> WeightQueue:
     """Return the recorded changes that a run from `point` repeats."""
     if point.replay:
         return WeightQueue(list(point.replay.weight_changes))
-    changes = [r.change for r in point.weight_requests if r.answer and not r.is_refused]
+    changes = [r.change for r in point.weight_requests if r.answer]
     # A run can consume the steps of a skip, which therefore must keep their rows.
     skips = point.entry.skips if point.entry and not point.state.phase.schedule_origin else ()
     return WeightQueue(changes, min_step=max((skip.stop for skip in skips), default=0))
@@ -56,9 +59,9 @@ class WeightChanger:
         if request := next((r for r in requests if not r.answer), None):
             self._add_request(request)
 
-    def advance(self, now: float, run_number: int, live: LiveWeights, *, has_ended: bool) -> None:
-        """`live` and `has_ended` describe the last phase that no successor can change."""
-        queue, number = self._queue, self._number
+    def advance(self, now: float, run_number: int, phase: Phase) -> None:
+        """`phase` is the last one that no other coordinator can replace."""
+        queue, number, live = self._queue, self._number, phase.live_weights
         queue.changes = [change for change in queue.changes if change.number > live.number]
         if live.number > number:  # An earlier coordinator has answered it.
             self._number, self._request = live.number, None
@@ -69,15 +72,16 @@ class WeightChanger:
             task = partial(find_weight_request, self._store, self._number)
             self._submit_task(task, partial(self._finish_poll, self._number, now))
             return
+        refusal = None
         if live.number == number:
-            answer = WeightAnswer(run_number, live.step, describe_weight_arguments(self._job))
-        elif refusal := queue.refusals.get(number):
-            answer = WeightAnswer(run_number, refusal=refusal)
-        elif has_ended:
-            refusal = queue.refusals[number] = "the job has already planned its last step"
-            answer = WeightAnswer(run_number, refusal=refusal)
+            refusal = None if live.step else queue.reasons.get(number, _UNKNOWN_REASON)
+        elif phase.order_version < 3:
+            refusal = "the job has order version 1 or 2. Pass the new weights at a resume"
+        elif not compute_shares(phase.sources):
+            refusal = "the job has already planned its last step"
         else:
             return
+        answer = WeightAnswer(run_number, live.step, describe_weight_arguments(self._job), refusal)
         self._poll_time = math.inf
         write = partial(write_weight_answer, self._store, number, answer)
         self._submit_task(write, partial(self._finish_answer, self._request, answer, now))
@@ -85,8 +89,7 @@ class WeightChanger:
     def _add_request(self, request: WeightRequest) -> None:
         self._number = request.change.number + bool(request.answer)
         self._request = None if request.answer else request
-        if not request.is_refused:
-            self._queue.changes.append(request.change)
+        self._queue.changes.append(request.change)
 
     def _finish_poll(self, number: int, now: float, future: Future[WeightRequest | None]) -> None:
         self._poll_time = now + POLL_SECONDS

@@ -35,17 +35,18 @@ class WeightQueue:
     """The changes that a planner should apply, by ascending number.
 
     Attributes:
-        refusals: The planner's reasons, by number.
+        reasons: Those of the planner's refusals, by number.
         min_step: Changes that are not recorded must leave the earlier steps as they are.
     """
 
     changes: list[WeightChange] = field(default_factory=list)
-    refusals: dict[int, str] = field(default_factory=dict)
+    reasons: dict[int, str] = field(default_factory=dict)
     min_step: int = 0
 
     def list_pending(self, phase: Phase) -> list[WeightChange]:
+        """Before order version 3, a new phase can change earlier steps."""
         number = phase.live_weights.number
-        return [c for c in self.changes if c.number > number and c.number not in self.refusals]
+        return [c for c in self.changes if c.number > number] if phase.order_version >= 3 else []
 
 
 def describe_weight_arguments(settings: JobSettings) -> dict[str, str]:

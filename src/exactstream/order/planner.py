@@ -3,6 +3,8 @@
 from collections import Counter
 from collections.abc import Callable, Iterable
 
+from msgspec.structs import replace
+
 from exactstream.errors import ConfigurationError, TooManyBadRowsError, TransformError
 from exactstream.order.epoch_steps import EpochSteps
 from exactstream.order.events import (
@@ -21,6 +23,7 @@ from exactstream.order.state import (
     NONDETERMINISM_MESSAGE,
     JobSettings,
     JobState,
+    LiveWeights,
     Phase,
     SourceSettings,
 )
@@ -172,7 +175,7 @@ class Planner:
         return max(self.confirmed_round, -(-self.start.slot // self.start.split_count))
 
     def _change_weights(self, ready_round: int) -> bool:
-        """Start a phase that has the queue's changes ahead of it. Return whether it did."""
+        """Start a phase that accepts or refuses the queue's changes. Return whether it did."""
         queue, rules, schedule = self.weight_queue, self._rules, self._schedule
         if not (changes := queue.list_pending(schedule.phase)) or schedule.stale_tails:
             return False
@@ -180,20 +183,18 @@ class Planner:
             return False
         if first_round == schedule.stop_round:
             return False
-        if not (isinstance(rules, RulesV2) and schedule.phase.order_version >= 3):
-            reason = "the job has order version 1 or 2; pass new weights at a resume"
-            queue.refusals |= {change.number: reason for change in changes}
-            return False
+        assert isinstance(rules, RulesV2)
         phase = schedule.create_next_phase(first_round * self.start.split_count)
         for change in changes:
             try:
                 phase = rules.add_weights(phase, change, queue.min_step)
             except ConfigurationError as error:
-                queue.refusals[change.number] = str(error)
-        if is_changed := phase.live_weights != schedule.phase.live_weights:
-            self.confirmed_round = first_round
-            self._change_phase(Transition(phase, {}, {}))
-        return is_changed
+                queue.reasons[change.number] = str(error)
+                entries = phase.live_weights.entries
+                phase = replace(phase, live_weights=LiveWeights(change.number, 0, entries))
+        self.confirmed_round = first_round
+        self._change_phase(Transition(phase, {}, {}))
+        return True
 
     def _request_summaries(self) -> None:
         if self.confirmed_round * self.start.split_count < self.start.slot:

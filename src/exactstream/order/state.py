@@ -215,7 +215,10 @@ class DeferredSkip(Struct, frozen=True, order=True, array_like=True):
 
 
 class LiveWeights(Struct, frozen=True, array_like=True):
-    """The last applied `WeightChange` with its step, and the source, step and weight of entries."""
+    """The schedule entries that were added while the job ran, as source, step and weight.
+
+    `number` and `step` are those of the last `WeightChange`. Step 0 means that it was refused.
+    """
 
     number: int = 0
     step: int = 0

@@ -135,6 +135,8 @@ class SingleRankJob(ABC):
         found = replace(
             state, slot=boundary.slot, phase=phase, split_tables=tables, token_ranges=ranges
         )
+        if state.phase.live_weights.number:  # The round in which a run took a change varies.
+            found, state = map(_start_plain_phase, (found, state))
         if _describe_position(found) != _describe_position(state):
             with suppress(ConfigurationError):  # A run may have saved it before its first step.
                 found = create_resumed_state(self._settings, self._settings, found)
@@ -290,13 +292,15 @@ class RowIdJob(SingleRankJob):
         sequencer.advance_rounds(stop_slot)
 
 
+def _start_plain_phase(state: JobState) -> JobState:
+    phase = replace(create_next_phase(state), stop_item=None, live_weights=LiveWeights())
+    return state.start_phase(phase)
+
+
 def _describe_position(state: JobState) -> object:
     """Omit the numbers of rounds, which a resume or release 0.1 can shift without moving a row."""
     phase = state.phase
     slot = state.slot - phase.first_round * state.split_count
-    if phase.live_weights.number:  # The round in which a run took a change depends on timing.
-        phase = replace(create_next_phase(state), stop_item=None, live_weights=LiveWeights())
-        slot = 0
     sources = tuple(replace(source, epoch_first_round=0) for source in phase.sources)
     phase = replace(phase, first_round=0, sources=sources)
     return slot, phase, state.split_tables, state.token_ranges

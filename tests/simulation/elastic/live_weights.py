@@ -28,7 +28,7 @@ class WeightMonitor(Monitor):
         if name.startswith("step-log/") and name[-1].isdigit():
             segment = read_object(self, name, Segment)
             for live in (logged.phase.live_weights for logged in segment.phases):
-                if live.number and live.number not in self._steps:
+                if live.step and live.number not in self._steps:
                     self._add_entries(self.requests[live.number], live.step, segment.start_item)
         elif name.endswith("-answer"):
             answer, number = read_object(self, name, WeightAnswer), int(name[8:20])

@@ -225,9 +225,8 @@ class Leadership:
             for worker in self.servers.list_new_workers(self.group.production):
                 self._admit_server(worker, self.group, None)
         if (group := self.group) and self._weight_changer and not self._starter:
-            span = group.production.log.last_span
-            live, has_ended = span.phase.live_weights, not span.schedule.shares
-            self._weight_changer.advance(now, group.run_number, live, has_ended=has_ended)
+            phase = group.production.log.last_span.phase
+            self._weight_changer.advance(now, group.run_number, phase)
         if self.group and now >= self._standby_time:
             self._standby_time = now + _STANDBY_SECONDS
             self._standbys.update_hosts([w for _, w in sorted(self.group.members.items())], now)

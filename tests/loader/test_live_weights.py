@@ -1,0 +1,272 @@
+"""Weights that change while a job runs. Each job must equal one with that schedule."""
+
+import json
+from contextlib import closing
+from itertools import chain
+
+import pytest
+
+from exactstream import (
+    ElasticBatchSize,
+    Loader,
+    Source,
+    fork_checkpoint,
+    list_checkpoints,
+    roll_back_to_checkpoint,
+    set_weights,
+)
+from exactstream.checkpoint.weight_requests import write_weight_request
+from exactstream.cli import main
+from exactstream.errors import ConfigurationError, CoordinationError
+from exactstream.storage import open_store
+from tests.support.balanced_jobs import PACKING, tokenize_row
+from tests.support.elastic_jobs import ElasticJob, WorkerProcess
+from tests.support.loader_jobs import create_corpus, run_ranks
+
+NEW_WEIGHTS = {"web": 1, "code": 3}
+
+
+@pytest.fixture(scope="module")
+def indexes(tmp_path_factory):
+    return {
+        name: create_corpus(
+            tmp_path_factory.mktemp(name),
+            row_count,
+            range(0, row_count, 37),
+            create_row=lambda row_id, name=name: {"length": 1 + row_id % 13, "source": name},
+        )
+        for name, row_count in (("web", 900), ("code", 200))
+    }
+
+
+@pytest.fixture
+def create_arguments(indexes, tmp_path):
+    def create(web=3, code=1, **changes):
+        weights = {"web": web, "code": code}
+        sources = {n: Source(i, weights[n], epoch_count=None) for n, i in indexes.items()}
+        return {
+            "index_location": sources,
+            "global_batch_size": 16,
+            "prefetch_rows": 64,
+            "checkpoint_location": tmp_path / "checkpoints",
+        } | changes
+
+    return create
+
+
+def list_rows(batch):
+    return sorted(zip(batch.source_names, batch.source_epochs, batch.row_ids, strict=True))
+
+
+def train(arguments, stop_step, saved_step=None):
+    steps = {}
+    with Loader(**arguments) as loader:
+        for batch in loader:
+            steps[batch.step] = list_rows(batch)
+            if batch.step + 1 == saved_step:
+                loader.save_checkpoint(after_batch=batch).result()
+            if batch.step + 1 >= stop_step:
+                return steps
+
+
+def read_scheduled_steps(create_arguments, step, stop_step):
+    weights = {"web": {0: 3, step: 1}, "code": {0: 1, step: 3}}
+    return train(create_arguments(**weights, checkpoint_location=None), stop_step)
+
+
+def train_through_change(arguments, is_saved):
+    """Save at step 2, and perhaps 10 steps after the change. Return its step and all steps."""
+    with Loader(**arguments) as loader:
+        steps = {}
+        for batch in loader:
+            steps[batch.step] = list_rows(batch)
+            if batch.step == 1:
+                loader.save_checkpoint(after_batch=batch).result()
+                step = loader.set_weights(NEW_WEIGHTS).result()
+            elif batch.step > 1 and batch.step == step + 9:
+                if is_saved:
+                    loader.save_checkpoint(after_batch=batch).result()
+                assert batch.next_position
+                return step, steps
+
+
+def test_all_ranks_change_at_one_step(create_arguments):
+    def consume(loader):
+        step = loader.rank or loader.set_weights(NEW_WEIGHTS, step=150).result()
+        if loader.rank:
+            with pytest.raises(ConfigurationError, match="only rank 0"):
+                loader.set_weights(NEW_WEIGHTS)
+        return step, [list_rows(next(loader)) for _ in range(170)]
+
+    steps, batches = zip(*run_ranks(3, consume, **create_arguments()), strict=True)
+    assert steps[0] == 150
+    merged = [sorted(chain(*parts)) for parts in zip(*batches, strict=True)]
+    assert merged == list(read_scheduled_steps(create_arguments, 150, 170).values())
+    counts = [sum(row[0] == "code" for row in rows) for rows in merged]
+    assert counts == [4] * 150 + [12] * 20
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+@pytest.mark.parametrize("read_only", [False, True])
+def test_resume_repeats_the_change(create_arguments, is_saved, read_only):
+    step, steps = train_through_change(create_arguments(), is_saved)
+    resumed = train(create_arguments(read_only=read_only), step + 30)
+    expected = read_scheduled_steps(create_arguments, step, step + 30)
+    assert min(resumed) == (step + 10 if is_saved else 2)
+    assert (steps | resumed, resumed | steps) == (expected, expected)
+
+
+def test_resume_at_a_logged_step_has_the_change(create_arguments):
+    step, _ = train_through_change(create_arguments(), False)
+    with Loader(**create_arguments()) as loader:
+        loader.load_state_dict({"step": step + 3})
+        rows = [list_rows(next(loader)) for _ in range(20)]
+    assert rows == list(read_scheduled_steps(create_arguments, step, step + 23).values())[-20:]
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_another_argument_replaces_the_live_weight_of_its_source(create_arguments, is_saved):
+    step, _ = train_through_change(create_arguments(), is_saved)
+    steps = train(create_arguments(web=9), step + 30)
+    assert sum(row[0] == "code" for row in steps[step + 29]) == 4
+
+
+def test_change_after_a_resume_waits_for_the_end_of_the_log(create_arguments):
+    arguments = create_arguments()
+    with Loader(**arguments) as loader:
+        loader.save_checkpoint(after_batch=next(loader)).result()
+        assert [next(loader) for _ in range(100)][-1].next_position
+    with Loader(**arguments) as loader:
+        future, steps = loader.set_weights(NEW_WEIGHTS), {}
+        while not (future.done() and future.result() + 5 in steps):
+            batch = next(loader)
+            steps[batch.step] = list_rows(batch)
+            assert batch.next_position
+    assert future.result() > 100
+    expected = read_scheduled_steps(create_arguments, future.result(), max(steps) + 1)
+    assert steps == {step: expected[step] for step in steps}
+
+
+@pytest.mark.parametrize("is_logged", [False, True])
+def test_skip_after_a_change_withholds_the_rows_of_its_steps(create_arguments, is_logged):
+    arguments = create_arguments()
+    step, steps = train_through_change(arguments, False)
+    location = arguments["checkpoint_location"]
+    if not is_logged:
+        with closing(open_store(location)) as store:
+            store.delete_directory("step-log")
+    checkpoint_id = list_checkpoints(location)[0].checkpoint_id
+    roll_back_to_checkpoint(location, checkpoint_id, skip_steps=range(step + 2, step + 4))
+    resumed = train(arguments, step + 400)
+    delivered = [*steps[0], *steps[1], *chain(*resumed.values())]
+    skipped = {*steps[step + 2], *steps[step + 3]}
+    assert len({*delivered}) == len(delivered)
+    assert skipped.isdisjoint(delivered)
+    assert {*chain(*steps.values())} <= {*delivered, *skipped}
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+@pytest.mark.parametrize("flags", [[], ["--read-data"]])
+def test_show_has_the_rows_after_a_change(create_arguments, indexes, capsys, is_saved, flags):
+    step, steps = train_through_change(arguments := create_arguments(), is_saved)
+    sources = [text for name, index in indexes.items() for text in ("--source", name, str(index))]
+    location = ["--checkpoint-location", str(arguments["checkpoint_location"])]
+    assert main(["show", *sources, *location, "--step", str(step + 4), "--json", *flags]) == 0
+    (shown,) = json.loads(capsys.readouterr().out)
+    rows = sorted((item["source"], item["source_epoch"], item["row_id"]) for item in shown["items"])
+    assert rows == steps[step + 4]
+
+
+def test_fork_keeps_the_weights_and_takes_further_changes(create_arguments, tmp_path):
+    step, _ = train_through_change(create_arguments(), True)
+    original, fork = tmp_path / "checkpoints", tmp_path / "fork"
+    fork_checkpoint(original, list_checkpoints(original)[-1].checkpoint_id, fork)
+    with pytest.raises(CoordinationError, match="no run has applied weight change 2"):
+        set_weights(fork, {"web": 3}, step=step + 40, timeout_seconds=0)
+    steps = train(create_arguments(checkpoint_location=fork), step + 41)
+    assert [sum(row[0] == "code" for row in steps[step + k]) for k in (39, 40)] == [12, 8]
+
+
+def test_request_before_a_launch_applies_from_its_first_rounds_on(create_arguments):
+    arguments = create_arguments()
+    train(arguments, 50, saved_step=2)
+    with closing(open_store(arguments["checkpoint_location"])) as store:
+        write_weight_request(store, NEW_WEIGHTS, 20)
+    assert train(arguments, 60).items() <= read_scheduled_steps(create_arguments, 20, 60).items()
+
+
+@pytest.mark.parametrize(
+    ("weights", "step", "message"),
+    [
+        ({}, None, "must map source names"),
+        ({"web": -1}, None, r"weights\['web'\]"),
+        ({"web": float("nan")}, None, r"weights\['web'\]"),
+        ({"books": 1}, None, "no source 'books'"),
+        ({"code": 1}, None, "'code' has weight=0"),
+        ({"web": 0}, None, "needs a source with a positive weight"),
+        ({"web": 2}, 1, "step 1 is already planned"),
+    ],
+)
+def test_invalid_change_is_refused_and_the_job_goes_on(create_arguments, weights, step, message):
+    with Loader(**create_arguments(code=0)) as loader:
+        next(loader)
+        with pytest.raises(ConfigurationError, match=message):
+            loader.set_weights(weights, step=step).result()
+        step = loader.set_weights({"web": 5}).result()
+        assert all(next(loader).global_row_count == 16 for _ in range(step + 2))
+
+
+def test_resume_logs_its_steps_after_a_refused_change(create_arguments):
+    with Loader(**create_arguments()) as loader:
+        loader.save_checkpoint(after_batch=next(loader)).result()
+        assert loader.set_weights(NEW_WEIGHTS, step=1).exception()
+        assert [next(loader) for _ in range(30)][-1].next_position
+    with Loader(**create_arguments()) as loader:
+        batches = [next(loader) for _ in range(100)]
+        assert batches[-1].next_position
+    assert {batch.source_names.count("code") for batch in batches} == {4}
+
+
+def test_job_without_a_mixture_or_a_location_is_refused(create_arguments, indexes):
+    with Loader(**create_arguments(index_location=indexes["web"])) as loader:
+        assert "only in a mixture" in str(loader.set_weights({"default": 2}).exception())
+    with (
+        Loader(**create_arguments(checkpoint_location=None)) as loader,
+        pytest.raises(ConfigurationError, match="needs a checkpoint_location"),
+    ):
+        loader.set_weights(NEW_WEIGHTS)
+
+
+@pytest.mark.parametrize("batch_size", [12, ElasticBatchSize(12)])
+def test_elastic_job_keeps_a_change_through_the_loss_of_its_leader(
+    create_arguments, tmp_path, capsys, batch_size
+):
+    changes = {"global_batch_size": batch_size, "packing": PACKING, "transform": tokenize_row}
+    job = ElasticJob(create_arguments(**changes), tmp_path, WorkerProcess)
+    steps = {}
+
+    def train_until(stop_step):
+        while job.step < stop_step:
+            batches = job.take_step()
+            pairs = (zip(b["source_names"], b["row_ids"], strict=True) for b in batches)
+            rows = sorted(row for pair in pairs for row in pair)
+            assert steps.setdefault(job.step - 1, rows) == rows
+
+    try:
+        job.join_group(job.start_workers(3))
+        train_until(3)
+        command = ["set-weights", str(tmp_path / "checkpoints"), "web=1", "code=3", "--json"]
+        assert main(command) == 0
+        step = json.loads(capsys.readouterr().out)["step"]
+        job.members[0].kill()
+        job.join_group(job.members[1:], 2)
+        train_until(step + 10)
+        job.close()
+        job.join_group(job.start_workers(4), step - 2)
+        train_until(step + 20)
+    finally:
+        job.close()
+    weights = {"web": {0: 3, step: 1}, "code": {0: 1, step: 3}}
+    with Loader(**create_arguments(**weights, **changes, checkpoint_location=None)) as loader:
+        batches = [next(loader) for _ in range(step + 20)]
+    assert steps == {b.step: sorted(zip(b.source_names, b.row_ids, strict=True)) for b in batches}
