@@ -1,0 +1,39 @@
+# Weights that change in a running job
+
+A trainer or an operator wants other weights now. Until this change that took a restart with a new schedule. The change has to start at one
+step on all ranks, outlast any coordinator, and repeat after a resume.
+
+## Options
+
+Only the last was built. The others failed on paper.
+
+| Option | Why not |
+|---|---|
+| Commit a checkpoint, and restart the run inside the process | It takes effect at once, but costs a cold resume, and the latest checkpoint then has no model. An elastic group could not rewind across it. |
+| Branch the lineage at any undelivered step | The same immediate effect without a checkpoint. Every pipeline would discard up to two minutes of results, and positions would need two lineages. |
+| Append the entry to the commit log, and merge it into the run's settings | The commit log fences it, but segments of the step log are not fenced. A superseded leader could log the step without the entry, after the requester had been told. |
+| **Put the entry into a phase** | Chosen. |
+
+## The design
+
+A requester creates `weights/N-request`. The coordinator of a mixture reads the next number once a second. Its planner then starts a phase
+at the confirmed round, whose `live_weights` has the entry and whose `stop_item` is the step's first item. From order version 3 on, such a phase
+changes no earlier step, which resumes with a new schedule entry already rely on. No worker has code for it.
+
+- In an elastic job, the step log decides. The answer is written once the phase's segment is durable. An owner that an earlier leader had confirmed
+  beyond that round gives up its ownership, and a leader whose phase loses to another's items plans again.
+- A static job computes its phases again at each launch. It therefore reads the answers, applies them at their steps, and starts a lineage of its own.
+  While it repeats steps that an earlier run has logged, it takes no request.
+- Skips compare settings to decide whether a run has a skip's order. Settings do not have the entries, so such a job withholds the rows at once.
+
+**A wrong first version** refused a request without a phase. In 1 of 4,400 simulated schedules (seed 655), a leader refused a step that it had confirmed
+but not logged, and its successor applied the request. A refusal is now a phase too.
+
+Listings are not used, since a stale one would drop a recorded change.
+
+## Open
+
+- A superseded static run can take a request in the 5 s before it notices its fence, and log that phase in a lineage that its successor shares.
+  The successor would then raise `TransformError` or stop logging. No row is wrong, and a restart clears it. This follows from the code; no test has it.
+- An elastic job cannot change steps that are in its log. After a rollback far back, that needs other `weight` arguments.
+- `verify` does not read the changes.
