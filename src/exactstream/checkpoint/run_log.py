@@ -66,6 +66,7 @@ class RunLogSettings:
     record_volume: Callable[[], None] | None = None  # Stores the evidence for `check_volume`.
     requested_step: RequestedStep | None = None  # Only for a `RunLog`.
     takedown_timing: TakedownTiming = TakedownTiming.IMMEDIATE
+    is_read_only: bool = False
 
 
 class LogUser:
@@ -103,7 +104,7 @@ class LogUser:
         if not self._run.settings.is_mixture:
             return point
         requests = read_weight_requests(self.store, point.state.phase.live_weights.number)
-        return point._replace(weight_requests=tuple(requests))
+        return point._replace(weight_requests=tuple(requests)) if requests else point
 
     def delete_row_caches(self) -> None:
         delete_row_caches(self.store)
@@ -211,7 +212,8 @@ class RunLog(LogUser):
     def read_resume_point(self) -> ResumePoint:
         """Return where the run would start now. Raise if its settings contradict the checkpoint."""
         self._last = self._read_last_record()
-        return self._load_resume_point(is_starting=False)
+        point = self._load_resume_point(is_starting=False)
+        return self.add_weight_requests(point) if self._run.is_read_only else point
 
     def start_run(self, point: ResumePoint) -> ResumePoint:
         """Fence all earlier runs. Return `point`, or a newer one if the log has grown since."""

@@ -41,12 +41,8 @@ class RunStart:
         self._run_number: int | None = None
 
     def read_resume_point(self) -> None:
-        if (log := self._run_log) and self._settings.saves_checkpoints:
-            self._submit_task(log.read_resume_point, self._finish_reading)
-        elif log:
-            self._submit_task(
-                lambda: log.add_weight_requests(log.read_resume_point()), self._finish_start
-            )
+        if self._run_log:
+            self._submit_task(self._run_log.read_resume_point, self._finish_reading)
         else:
             self._start_run(ResumePoint(None, create_initial_state(self._settings.job)))
 
@@ -81,7 +77,7 @@ class RunStart:
             self._send_assignment(member)
 
     def _finish_reading(self, future: Future[ResumePoint]) -> None:
-        if future.exception():
+        if future.exception() or not self._settings.saves_checkpoints:
             self._finish_start(future)
         else:
             self._resume_point = future.result()

@@ -118,4 +118,5 @@ def create_run_log_settings(
         partial(record_volume, resources.checkpoint_store, indexes),
         settings.requested_step,
         timing if len(indexes) > MAX_UNLISTED_SOURCE_COUNT else TakedownTiming.IMMEDIATE,
+        not resources.saves_checkpoints,
     )

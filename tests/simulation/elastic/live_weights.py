@@ -64,13 +64,14 @@ class WeightSimulation(ElasticSimulation):
     command_flag = "--weights "
     order_versions = (3, 4, 4, 4)
     mixture_share = 1.0
+    fault_injector_type = WeightFaultInjector
     constants = ElasticSimulation.constants | {
         "exactstream.coordination.weight_changer.POLL_SECONDS": [0.01],
     }
 
     def __init__(self, seed):
         super().__init__(seed)
-        self.monitor, self.faults = WeightMonitor(self), WeightFaultInjector(self)
+        self.monitor = WeightMonitor(self)
         for _ in range(self.random.randint(1, 4)):
             self.scheduler.call_later(self.random.uniform(0, 3) ** 2 / 3, self._request_weights)
 
