@@ -7,6 +7,7 @@ import pytest
 from exactstream import Loader
 from exactstream.coordination.step_log_writer import StepLogWriter
 from exactstream.runtime import launch
+from exactstream.storage.throttle import set_worker_count
 from tests.support.fault_proxy import run_fault_proxy
 from tests.support.hub_server import run_hub_server
 from tests.support.minio import run_minio_server
@@ -34,6 +35,12 @@ def set_environment(monkeypatch, variables):
 def clear_reader_counts():
     """Ranks would not find each other after a test that opened a loader for only some of them."""
     launch._reader_counts.clear()
+
+
+@pytest.fixture(autouse=True)
+def reset_worker_count():
+    """The world size of an earlier test's loader would lower the rate of retries."""
+    set_worker_count(1)
 
 
 @pytest.fixture

@@ -12,13 +12,13 @@ from collections import defaultdict
 from itertools import product
 from pathlib import Path
 
-from benchmarks.hard_cases import launch_cases
+from benchmarks.hard_cases import launch_cases, steady_cases
 from benchmarks.hard_cases.job import Runner
 from benchmarks.harness.report import format_range, print_table
 from benchmarks.reference_job.store import connect_to_store
 from tests.support.minio import run_minio_server
 
-CASES = {**launch_cases.CASES}
+CASES = launch_cases.CASES | steady_cases.CASES
 
 
 def parse_arguments() -> argparse.Namespace:

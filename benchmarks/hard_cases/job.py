@@ -115,6 +115,8 @@ class Job:
             "First step s": first_time - start_time,
             "Lost s": first_time - start_time + times[1:, 2].sum(),
             "Step ms": 1000 * (stop_time - first_time) / launch.step_count,
+            "Last third's step ms": 1000
+            * np.diff(self.step_times[-launch.step_count // 3 - 1 :]).mean(),
             **{f"Early {kind} requests": kinds[kind] for kind in ("data", "index", "checkpoint")},
             "All requests": len(requests),
         }

@@ -26,6 +26,7 @@ class Launch(Struct):
 
     Attributes:
         checkpoint_interval: With 0, the launch saves nothing, so the next starts at the same step.
+        round_trip_seconds: Between any two workers, or a worker and the coordinator.
         rank_overrides: Other values of these fields for some ranks.
         environment: Additional variables of the workers.
         transform_options, prefetch_options: The arguments of those classes.
@@ -38,6 +39,7 @@ class Launch(Struct):
     checkpoint_interval: int = 10
     row_seconds: float = 0
     megabyte_seconds: float = 0
+    round_trip_seconds: float = 0
     store: StoreLimits = STORE_LIMITS["slow"]
     rank_overrides: dict[int, dict] = {}
     environment: dict[str, str] = {}

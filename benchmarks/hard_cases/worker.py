@@ -37,6 +37,10 @@ def run_worker(path: str, rank: int) -> None:
     job, launch = pickle.loads(Path(path).read_bytes())
     for name, value in launch.rank_overrides.get(rank, {}).items():
         setattr(launch, name, value)
+    if launch.round_trip_seconds:
+        from benchmarks.hard_cases.latency import add_round_trip
+
+        add_round_trip(launch.round_trip_seconds)
     sources = {
         str(index): Source(corpus.get_index_location(job.version_name), weight, epoch_count=None)
         for index, (corpus, weight) in enumerate(job.sources)

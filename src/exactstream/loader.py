@@ -26,6 +26,7 @@ from exactstream.runtime.lifecycle import OTHER_PROCESS_MESSAGE, is_failure
 from exactstream.runtime.resources import LoaderResources
 from exactstream.runtime.static_backend import StaticBackend
 from exactstream.storage import Location
+from exactstream.storage.throttle import set_worker_count
 from exactstream.transform.failures import describe_error_types
 from exactstream.validation import check_integer, check_number, check_optional_count
 
@@ -139,6 +140,7 @@ class Loader:
             topology = configuration.Topology(0, 1, 0, 1, is_elastic=True)
         else:
             self.rank, self.world_size = topology.rank, topology.world_size
+            set_worker_count(topology.world_size * topology.replica_count)
         self._fetch_hooks: list[Callable[[], None]] = []  # Called at the start of each `next()`.
         self._earlier_exception_key = _identify_active_exception()
         self._pass_tracker = misuse.PassTracker(epoch_count)

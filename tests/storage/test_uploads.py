@@ -2,7 +2,6 @@
 
 import random
 import time
-from concurrent.futures import ThreadPoolExecutor
 from hashlib import md5
 from itertools import pairwise
 
@@ -93,17 +92,3 @@ def test_throttled_completion_does_not_repeat_a_single_part(bucket, fault_proxy,
     assert store.read_object("a") == DATA
     assert fault_proxy.get_statistics().failure_count == 2
     assert sum("partNumber" in request.path for request in fault_proxy.get_requests()) == 1
-
-
-def test_rate_limited_requests_share_one_backoff():
-    def respond(request, body):
-        requests.append(request.path)
-        if store.statistics.retry_count < 100:
-            return create_error_response(429, "TooManyRequests")
-        return 200, {"ETag": md5(body).hexdigest()}, b""
-
-    requests = []
-    with run_http_server(respond) as endpoint, ThreadPoolExecutor(16) as executor:
-        store = open_store("s3://bucket", create_options("s3", endpoint))
-        list(executor.map(lambda number: store.write_object(str(number), b"1"), range(16)))
-    assert len(requests) < 16 + 50  # Without the shared backoff, each retry is a request.

@@ -22,6 +22,7 @@ from exactstream.order.events import (
     ProbeFailure,
     ProbeReport,
     ProbeRequest,
+    RangeEvent,
 )
 from exactstream.order.planner import check_bad_row_count
 from exactstream.order.state import (
@@ -115,6 +116,8 @@ class Auditor(ABC):
             raise error_type(f"on {self._describe_worker(worker)}, {event.message}")
         elif isinstance(event, FailureReport):
             self.router.add_report(worker, event)
+        elif isinstance(event, RangeEvent):
+            self.router.forward_range_event(worker, event)
         elif isinstance(event, ListedErrorType):
             self.listed_error_types.add(event.qualified_name)
         elif isinstance(event, BadRowSurge):

@@ -4,12 +4,16 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from exactstream.order.events import (
     AuditorEvent,
     FailureReport,
     FailureVerdict,
     ProbeReport,
     ProbeRequest,
+    RangeEvent,
+    RangeResponse,
 )
 
 # A verifier can be paused, dead or busy with a slow row. The delay doubles with each further one.
@@ -98,6 +102,15 @@ class FailureRouter:
             workers = (reporter, pending.verifiers[answer.request_id]) if row_ids else ()
             names = map(self._describe_worker, workers)
             self._send_event(reporter, FailureVerdict(pending.report.report_id, row_ids, *names))
+
+    def forward_range_event(self, worker: int, event: RangeEvent) -> None:
+        """Pass a request to the next verifier, and a response back. Either may be lost."""
+        if isinstance(event, RangeResponse):
+            self._send_event(event.requester, event)
+        elif (peer := self._choose_verifier(worker)) is None:
+            self._send_event(worker, RangeResponse(event.request_id, worker))
+        else:
+            self._send_event(peer, replace(event, requester=worker))
 
     def check_timers(self, now: float) -> None:
         for key, pending in self._reports.items():

@@ -157,6 +157,28 @@ class ProbeFailure(Message, frozen=True):
     message: str
 
 
+class RangeRequest(Message, frozen=True):
+    """Asks another worker to read bytes of a source's index or data files."""
+
+    request_id: int
+    source: str
+    is_in_index: bool
+    name: str
+    start: int
+    stop: int
+    object_size: int | None
+    object_version: str
+    requester: int = 0  # Set by the coordinator.
+
+
+class RangeResponse(Message, frozen=True):
+    """`data` is None if the worker declines. The requester verifies the stored checksums."""
+
+    request_id: int
+    requester: int
+    data: bytes | None = None
+
+
 class PrefetchFailure(Message, frozen=True):
     """The worker's prefetch has failed, and others need it for rounds that it has assembled.
 
@@ -198,6 +220,7 @@ class PhaseChange(Message, frozen=True):
         return PhaseChange(self.phase, self.sources, ranges, token_ranges)
 
 
+RangeEvent = RangeRequest | RangeResponse  # The coordinator passes them between two workers.
 AuditEvent = (
     TransformNotice
     | AcceptedRow
@@ -206,7 +229,9 @@ AuditEvent = (
     | BadRowSurge
     | ProbeReport
     | ProbeFailure
+    | RangeEvent
 )
 SequencerEvent = Progress | SlotReport | SummaryReport | PrefetchFailure | AuditEvent
-AuditorEvent = ProbeRequest | FailureVerdict  # Each is for one worker, and not for its replicas.
+# Each is for one worker, and not for its replicas.
+AuditorEvent = ProbeRequest | FailureVerdict | RangeEvent
 PlannerEvent = Confirmation | SummaryRequest | PhaseChange | AuditorEvent

@@ -22,6 +22,7 @@ from exactstream.order.events import (
     PlannerEvent,
     PrefetchFailure,
     ProbeRequest,
+    RangeEvent,
     SequencerEvent,
     SummaryRequest,
     TransformNotice,
@@ -29,6 +30,7 @@ from exactstream.order.events import (
 from exactstream.order.packing import PackedSequences
 from exactstream.order.state import JobState
 from exactstream.order.steps import SOURCE_INDEX, Step, StepBoundary
+from exactstream.pipeline.peer_reader import PeerReader
 from exactstream.pipeline.row_processor import RowProcessor
 from exactstream.pipeline.row_requests import transform_requested_rows
 from exactstream.pipeline.scheduler import Scheduler
@@ -42,7 +44,9 @@ from exactstream.pipeline.step_queue import (
 )
 from exactstream.reading.memory import release_free_memory
 from exactstream.reading.read_queue import ReadRequest
+from exactstream.storage.peer_reads import peer_reader
 from exactstream.storage.retry import find_blocking_read, timeout_handler
+from exactstream.storage.throttle import set_worker_count
 from exactstream.threads import DaemonThreadPool
 from exactstream.transform.bad_rows import BadRowRecorder
 from exactstream.transform.executor import TransformPool
@@ -110,6 +114,10 @@ class Pipeline:
         self.settings = settings
         self.transform_rows = partial(transform_requested_rows, settings, state, pool)
         self._send_event = send_event
+        self._peer_reader = PeerReader(indexes, send_event)
+        set_worker_count(
+            settings.estimate_pipeline_count(state.split_count) * settings.replica_count
+        )
         recorder = BadRowRecorder(job, send_event)
         self.describe_main_cause = recorder.describe_main_cause
         # The thread deletes these three when it stops, which releases all blocks and rows.
@@ -160,7 +168,10 @@ class Pipeline:
         self._inbox.put(None)
 
     def handle_event(self, event: PlannerEvent) -> None:
-        self._inbox.put(event)
+        if isinstance(event, RangeEvent):  # It must not wait for a task.
+            self._peer_reader.handle_event(event)
+        else:
+            self._inbox.put(event)
 
     def find_blocking_read(self) -> tuple[float, str] | None:
         indexes = self.settings.indexes.values()
@@ -318,6 +329,7 @@ class Pipeline:
 
     def _run_read(self, read: Callable[[], Any]) -> Any:
         timeout_handler.set(self._output.report_read_timeout)
+        peer_reader.set(self._peer_reader.request_range if self.settings.has_peers else None)
         return None if self._is_closed else read()  # Other pipelines may wait for this thread.
 
     def _report_read(self, request: ReadRequest, future: Future[Any]) -> None:

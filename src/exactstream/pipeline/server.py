@@ -25,10 +25,11 @@ from exactstream.ipc.rpc import Link, LinkClosedError, copy_error, forward_log_r
 from exactstream.ipc.shared_memory import RecordWriter, SharedMemory
 from exactstream.options import TransformOptions
 from exactstream.order.events import (
-    FailureVerdict,
+    AuditorEvent,
     PlannerEvent,
     ProbeReport,
     ProbeRequest,
+    RangeEvent,
     SequencerEvent,
 )
 from exactstream.order.state import JobState
@@ -221,7 +222,7 @@ class _PipelineServer:
         with self._lock:
             if isinstance(event, ProbeRequest):
                 trainer.probe_ids.add(event.request_id)
-            elif not isinstance(event, FailureVerdict):
+            elif not isinstance(event, AuditorEvent):
                 trainer.event_count += 1
                 if trainer.event_count <= self._event_count:
                     return
@@ -315,6 +316,8 @@ class _PipelineServer:
             recipients = self._trainers
             if isinstance(event, ProbeReport):
                 recipients = tuple(t for t in recipients if event.request_id in t.probe_ids)
+            elif isinstance(event, RangeEvent):
+                recipients = recipients[:1]
             elif self._accepts_replicas and not isinstance(event, ResumeBlocks):
                 self._sent_events.append(event)
             for trainer in recipients:

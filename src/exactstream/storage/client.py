@@ -11,18 +11,20 @@ from datetime import timedelta
 from functools import lru_cache, partial
 from typing import TYPE_CHECKING, TypeAlias, cast
 
+from obstore import sign
 from obstore.store import AzureStore, GCSStore, HTTPStore, MemoryStore, S3Store
 
 from exactstream.errors import ConfigurationError, StorageError
 from exactstream.storage import client_errors
 from exactstream.storage.aws_profile import ProfileCredentialProvider
 from exactstream.storage.azure_config import find_gateway_sas, resolve_azure_config
-from exactstream.storage.base import StorageOptions
+from exactstream.storage.base import Config, StorageOptions
 from exactstream.storage.hedging import HedgePolicy
+from exactstream.storage.peer_reads import LinkMonitor
 from exactstream.storage.retry import MAX_BACKOFF_SECONDS
 from exactstream.storage.s3_config import S3Settings
 from exactstream.storage.throttle import Throttle
-from exactstream.storage.urls import StoreUrl
+from exactstream.storage.urls import StoreUrl, parse_url
 from exactstream.storage.write_limiter import WriteLimiter
 from exactstream.threads import DaemonThreadPool
 
@@ -71,6 +73,7 @@ class Client:
         self.has_succeeded = False
         self.hedge_policy = HedgePolicy()
         self.throttle = Throttle()
+        self.link_monitor = LinkMonitor()
         self._single_part_backend: Backend | None = None
         self.write_limiter = WriteLimiter() if url.service == "gcs" else None
         self.thread_pool = DaemonThreadPool(None, "request")
@@ -125,6 +128,25 @@ class Client:
         elif _get_environment() == self._environment:  # Other variables may name another server.
             with suppress(Exception):  # A key file is being replaced. The next retry reads it.
                 self._create_backends()
+
+    def request_retry_after(self, key: str) -> float | None:
+        """Return the `Retry-After` of a HEAD request through urllib. obstore hides that header."""
+        from exactstream.storage.query_backend import QueryBackend
+
+        url, backend, config = self._url, self.backend, dict(self._config)
+        try:
+            if isinstance(backend, S3Store) and self.s3_settings:
+                url = parse_url(sign(backend, "HEAD", key or "-", timedelta(minutes=5)))
+                key = url.key_prefix.removesuffix("/")
+                config |= self.s3_settings.client_options or {}
+            elif not isinstance(backend, HTTPStore):
+                return None
+            headers = cast(dict[str, str], config.get("default_headers", {}))
+            timeout_seconds = min(self._options.request_timeout_seconds, MAX_BACKOFF_SECONDS)
+            QueryBackend(url, headers, cast(Config, config), timeout_seconds).head(key)
+        except Exception as error:
+            return client_errors.get_retry_after(error)
+        return None
 
     @property
     def single_part_backend(self) -> Backend:

@@ -50,6 +50,12 @@ def get_http_status(error: Exception) -> int | None:
     return int(match[1]) if match else None
 
 
+def get_retry_after(error: Exception) -> float | None:
+    """Return the seconds of the header, which only `convert_errors` puts into an exception."""
+    match = re.search(r"\(Retry-After: (\d+\.\d+)\)$", str(error))
+    return float(match[1]) if match else None
+
+
 def get_error_code(error: Exception) -> str | None:
     """Return the code in the XML error body of S3, GCS or Azure, or of one key of a deletion."""
     pattern = r"<Code>([\w.]+)</Code>|DeleteObjects request failed for key .*\(code: ([\w.]+)\)"

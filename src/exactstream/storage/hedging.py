@@ -13,6 +13,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from queue import Empty, SimpleQueue
+from typing import Any
 
 from exactstream.storage.base import BYTES_PER_LATENCY
 from exactstream.storage.client_errors import is_transient_error
@@ -118,10 +119,13 @@ class RequestRunner:
         hedge_bytes: int | None = None,
         *,
         is_write: bool = False,
+        ask_peer: Callable[[float, Callable[[Future[Any]], None]], None] | None = None,
     ) -> Result:
         """Return or raise the first answer. Raises `TransientError` if the store is closed first.
 
         `hedge_bytes` is the transfer size, or None unless `request` is safe to apply twice or late.
+        While the request blocks, `ask_peer` is polled with its start time and a callback that
+        takes another answer.
         """
         completed: SimpleQueue[Future[Result] | None] = SimpleQueue()
         priority, wake_caller = current_priority.get(), partial(completed.put, None)
@@ -131,6 +135,8 @@ class RequestRunner:
             self._start_request(request, completed)
             is_hedged, future = False, None
             while future is None:
+                if ask_peer and priority.is_blocking:
+                    ask_peer(pending.start_time, completed.put)
                 delay_seconds = math.inf
                 if hedge_bytes is not None and priority.is_blocking:
                     now = time.monotonic()

@@ -104,7 +104,7 @@ class QueryBackend:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.load_default_certs()
         for name in config.keys() & {"root_certificate", "proxy_ca_certificate"}:
-            context.load_verify_locations(cadata=str(config[name]))
+            context.load_verify_locations(cadata=_decode_text(config[name]))
         if is_true(config.get("allow_invalid_certificates")):
             context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
         self._opener = request.build_opener(
@@ -163,6 +163,10 @@ class QueryBackend:
         return response
 
 
+def _decode_text(value: object) -> str:
+    return value.decode("ascii", "ignore") if isinstance(value, bytes) else str(value)
+
+
 def _parse_listing(body: bytes) -> Iterator[dict[str, Any]]:
     try:
         root = ElementTree.fromstring(body)
@@ -181,6 +185,16 @@ def _parse_listing(body: bytes) -> Iterator[dict[str, Any]]:
         raise NotSupportedError("the response to PROPFIND is no listing") from None
 
 
+def _parse_retry_after(headers: Any) -> float | None:
+    """The header has seconds or a date. A date counts from the response's, if that has one."""
+    if re.fullmatch(r"\d{1,9}(\.\d+)?", text := headers.get("Retry-After", "").strip()):
+        return float(text)
+    with suppress(ValueError, TypeError):
+        now = parsedate_to_datetime(headers["Date"]) if "Date" in headers else datetime.now(UTC)
+        return max(0.0, (parsedate_to_datetime(text) - now).total_seconds())
+    return None
+
+
 @contextmanager
 def convert_errors(method: str = "GET") -> Iterator[None]:
     try:
@@ -192,6 +206,8 @@ def convert_errors(method: str = "GET") -> Iterator[None]:
         error_type = FileNotFoundError if error.code == 404 else GenericError
         status = f"{error.code} {responses.get(error.code, '')}"
         message = f"{method} got non-2xx status code: {status}: {code[0] if code else ''}"
+        if (seconds := _parse_retry_after(error.headers)) is not None:
+            message += f" (Retry-After: {seconds:.3f})"
         raise error_type(message) from None
     except (OSError, HTTPException) as error:
         cause = error.args[0] if isinstance(error, URLError) else error

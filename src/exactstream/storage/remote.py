@@ -8,7 +8,7 @@ from contextlib import suppress
 from contextvars import copy_context
 from functools import partial
 from itertools import pairwise
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from obstore.exceptions import AlreadyExistsError, GenericError, NotSupportedError
 
@@ -24,6 +24,14 @@ from exactstream.storage.base import (
 from exactstream.storage.client import Backend, get_client
 from exactstream.storage.hedging import RequestRunner
 from exactstream.storage.location_config import select_location_options
+from exactstream.storage.peer_reads import (
+    MAX_PEER_READ_BYTES,
+    PEER_TIMEOUT_SECONDS,
+    ObjectRange,
+    PeerRead,
+    peer_reader,
+)
+from exactstream.storage.priority import current_priority
 from exactstream.storage.remote_listing import (
     ListingCheck,
     list_key_prefix,
@@ -31,6 +39,7 @@ from exactstream.storage.remote_listing import (
     list_keys,
 )
 from exactstream.storage.retry import Result, RetryingStore, TransientError
+from exactstream.storage.throttle import OVERLOAD_STATUSES
 from exactstream.storage.urls import parse_url
 from exactstream.storage.write_check import confirm_write
 from exactstream.threads import map_requests
@@ -89,7 +98,7 @@ class RemoteStore(RetryingStore):
 
         def run_attempt() -> bytes:
             # The size is unknown until the headers arrive, so a large body is not hedged.
-            result = self._send_request(start_read, hedge_bytes=0)
+            result = self._send_request(name, start_read, hedge_bytes=0)
             if isinstance(result, bytes):
                 return result
             return self._runner.run_request(partial(self._read_body, result))
@@ -210,18 +219,17 @@ class RemoteStore(RetryingStore):
     def _read_range(
         self, name: str, start: int, stop: int, object_size: int | None, object_version: str
     ) -> bytes:
+        whole = ObjectRange(name, start, stop, object_size, object_version)
         part_count = min((stop - start) // _MIN_READ_PART_BYTES, _MAX_READ_PART_COUNT)
         if part_count <= 1:
-            return self._read_part(name, start, stop, object_size, object_version)
+            return self._read_part(whole)
         # Cloud stores limit the throughput of each connection.
         offsets = [start + (stop - start) * index // part_count for index in range(part_count + 1)]
         futures = [
             self._client.thread_pool.submit_task(
-                partial(
-                    copy_context().run, self._read_part, name, *part, object_size, object_version
-                )
+                partial(copy_context().run, self._read_part, whole._replace(start=i, stop=j))
             )
-            for part in pairwise(offsets)
+            for i, j in pairwise(offsets)
         ]
         return b"".join([future.result() for future in futures])
 
@@ -258,34 +266,64 @@ class RemoteStore(RetryingStore):
             read_check.confirm_object(self._backend, key, metadata, self._count_request)
         return data
 
-    def _read_part(
-        self, name: str, start: int, stop: int, object_size: int | None, object_version: str
-    ) -> bytes:
-        key, path = self._get_key(name), f"{self.location}/{name}"
+    def _read_part(self, part: ObjectRange) -> bytes:
+        monitor, byte_count = self._client.link_monitor, part.stop - part.start
+        request = partial(monitor.run_request, partial(self._request_range, part))
+        read_from_peer = peer_reader.get()
+        if (
+            not (read_from_peer and self._options.hedge_requests)
+            or byte_count > MAX_PEER_READ_BYTES
+        ):
+            return self._run_request("read", part.name, request, hedge_bytes=byte_count)
 
-        def request_range() -> bytes:
-            try:
-                response = self._backend.get(key, options={"range": (start, stop)})
-            except (GenericError, NotSupportedError) as error:
-                if client_errors.is_range_error(error):
-                    check_object_size(path, self._request_version(key).size, stop, object_size)
-                if start or not re.search("NotPartial|RangeNotSupported", str(error)):
-                    raise
-                # HTTP allows status 200, which obstore rejects even for a whole object's range.
-                if (response := self._backend.get(key)).meta["size"] > stop:
-                    raise
-            size, etag, data = self._get_size(response.meta), response.meta["e_tag"], None
-            is_expected = size == object_size and _is_version(etag, object_version)
-            if not is_expected and size <= read_check.MAX_PAGE_BYTES and self.url.service != "http":
-                data = self._read_confirmed_body(key, response)
-            check_object_size(path, size, stop, object_size)
-            if not _is_version(etag, object_version):
-                raise ObjectChangedError(
-                    f"{path} has changed: its ETag is {etag!r}, expected {object_version!r}"
+        peers = PeerRead(monitor, partial(read_from_peer, self, part))
+        if data := peers.read_if_congested():
+            return data
+        attempt = partial(self._send_request, part.name, request, byte_count, ask_peer=peers.poll)
+        return self._run_with_retries("read", part.name, attempt)
+
+    def read_for_peer(self, part: ObjectRange, send_data: Callable[[bytes | None], None]) -> None:
+        """Make one attempt in the background, unless this worker's own requests are slow."""
+        client, deadline = self._client, time.monotonic() + PEER_TIMEOUT_SECONDS
+
+        def read_part() -> None:
+            data = None
+            with suppress(Exception):  # The peer's own request reports it.
+                request = partial(
+                    client.link_monitor.run_request, partial(self._request_range, part)
                 )
-            return self._read_body(response) if data is None else data
+                data = self._send_request(part.name, request, part.stop - part.start)
+            send_data(data if time.monotonic() < deadline else None)
 
-        return self._run_request("read", name, request_range, hedge_bytes=stop - start)
+        if client.link_monitor.can_serve_peers() and not client.throttle.is_active:
+            with suppress(RuntimeError):  # No thread can start.
+                client.thread_pool.submit_task(read_part)
+                return
+        send_data(None)
+
+    def _request_range(self, part: ObjectRange) -> bytes:
+        name, start, stop, object_size, object_version = part
+        key, path = self._get_key(name), f"{self.location}/{name}"
+        try:
+            response = self._backend.get(key, options={"range": (start, stop)})
+        except (GenericError, NotSupportedError) as error:
+            if client_errors.is_range_error(error):
+                check_object_size(path, self._request_version(key).size, stop, object_size)
+            if start or not re.search("NotPartial|RangeNotSupported", str(error)):
+                raise
+            # HTTP allows status 200, which obstore rejects even for a whole object's range.
+            if (response := self._backend.get(key)).meta["size"] > stop:
+                raise
+        size, etag, data = self._get_size(response.meta), response.meta["e_tag"], None
+        is_expected = size == object_size and _is_version(etag, object_version)
+        if not is_expected and size <= read_check.MAX_PAGE_BYTES and self.url.service != "http":
+            data = self._read_confirmed_body(key, response)
+        check_object_size(path, size, stop, object_size)
+        if not _is_version(etag, object_version):
+            raise ObjectChangedError(
+                f"{path} has changed: its ETag is {etag!r}, expected {object_version!r}"
+            )
+        return self._read_body(response) if data is None else data
 
     def _read_body(self, response: "GetResult") -> bytes:
         start, stop = response.range
@@ -374,7 +412,9 @@ class RemoteStore(RetryingStore):
                 backend = client.single_part_backend
             deadline = time.monotonic() + multiplier * self._options.request_timeout_seconds
             try:
-                return self._send_request(partial(request, backend), hedge_bytes, is_write=True)
+                return self._send_request(
+                    name, partial(request, backend), hedge_bytes, is_write=True
+                )
             except GenericError as error:
                 # A connection attempt times out before the deadline.
                 if client_errors.is_timeout_error(error) and time.monotonic() >= deadline:
@@ -434,28 +474,39 @@ class RemoteStore(RetryingStore):
     def _run_request(
         self, verb: str, name: str, request: Callable[[], Result], *, hedge_bytes: int | None = None
     ) -> Result:
-        return self._run_with_retries(verb, name, partial(self._send_request, request, hedge_bytes))
+        attempt = partial(self._send_request, name, request, hedge_bytes)
+        return self._run_with_retries(verb, name, attempt)
 
     def _send_request(
-        self, request: Callable[[], Result], hedge_bytes: int | None, *, is_write: bool = False
+        self, name: str, request: Callable[[], Result], hedge_bytes: int | None, **options: Any
     ) -> Result:
         """Run one attempt. `hedge_bytes` is its transfer size, or None if it must not be hedged."""
-        (throttle := self._client.throttle).admit_request()
+        client, throttle = self._client, self._client.throttle
+        throttle.wait_for_admission(self._closed, is_blocking=current_priority.get().is_blocking)
+        if throttle.reserve_header_request(time.monotonic()):
+            read_header = partial(client.request_retry_after, self.url.key_prefix + name)
+            if seconds := self._runner.run_request(read_header):
+                throttle.set_retry_after(seconds, time.monotonic())
+                raise TransientError(f"HTTP 429 or 503, with Retry-After: {seconds:g}")
         self._count_request()
+        start_time, is_rejected = time.monotonic(), False
+        is_hedged = self._options.hedge_requests and not throttle.is_active
         try:
-            is_enabled = self._options.hedge_requests
             result = self._runner.run_request(
-                request, hedge_bytes if is_enabled else None, is_write=is_write
+                request, hedge_bytes if is_hedged else None, **options
             )
         except Exception as error:
-            throttle.record_response(is_rejected=client_errors.get_http_status(error) == 429)
-            if client_errors.is_absent_object_error(error):
-                self._client.has_succeeded = True
+            is_rejected = client_errors.get_http_status(error) in OVERLOAD_STATUSES
+            if is_rejected and (seconds := client_errors.get_retry_after(error)):
+                throttle.set_retry_after(seconds, time.monotonic())
+            elif client_errors.is_absent_object_error(error):
+                client.has_succeeded = True
             elif client_errors.is_rejected_credential_error(error):
-                self._client.renew_credentials()
+                client.renew_credentials()
             raise
-        throttle.record_response(is_rejected=False)
-        self._client.has_succeeded = True
+        finally:
+            throttle.record_response(start_time, time.monotonic(), is_rejected=is_rejected)
+        client.has_succeeded = True
         return result
 
     def _is_absent(self, name: str, error: Exception) -> bool:

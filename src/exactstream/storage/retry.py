@@ -184,8 +184,7 @@ class RetryingStore(ABC):
                     handle_timeout(timeout_error, min(attempt_time, now - timeout_seconds))
                 max_sleep_seconds = MAX_BACKOFF_SECONDS
             self._warn_periodically(start_time, self._build_error(verb, name, cause))
-            # Training scripts seed `random` identically on all ranks, which would align retries.
-            jitter = 0.5 + os.urandom(1)[0] / 512
+            jitter = 0.5 + draw_fraction() / 2
             self._closed.wait(min(backoff_seconds * jitter, max_sleep_seconds))
             read_wait_clock(backoff_seconds + MAX_TICK_SECONDS)
             backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
@@ -228,6 +227,11 @@ class RetryingStore(ABC):
     def _count_bytes_read(self, byte_count: int) -> None:
         with self._lock:
             self._bytes_read += byte_count
+
+
+def draw_fraction() -> float:
+    """Training scripts seed `random` identically on all ranks, which would align their retries."""
+    return int.from_bytes(os.urandom(2)) / (1 << 16)
 
 
 def create_snapshot_error(path: str) -> TransientError:
