@@ -10,7 +10,14 @@ from contextlib import contextmanager
 
 from prometheus_client import CollectorRegistry, start_http_server
 
-from exactstream import Loader, PackingOptions, Source, TransformFactory
+from exactstream import (
+    Loader,
+    LoaderOptions,
+    PackingOptions,
+    Source,
+    StorageOptions,
+    TransformFactory,
+)
 from exactstream.integrations.prometheus import LoaderCollector
 from tests.support.loader_jobs import wait_until
 from tests.support.progress import save_progress
@@ -118,6 +125,8 @@ class StalledJob:
             packing=PackingOptions(128, 0) if self.is_packed else None,
             collate=collate_rows,
             prefetch_rows=16,
+            # Otherwise the peers of a rank whose link hangs would read for it.
+            options=LoaderOptions(storage=StorageOptions(hedge_requests=False)),
             checkpoint_location=self.checkpoint_location,
             rank=rank,
             world_size=self.world_size,
