@@ -120,7 +120,7 @@ class SimulatedPipeline:
         self._gate = ConfirmationGate(self, self._send_event)
         has_peers = settings.has_peers or run.worker_count > 1
         self._needs_confirmation = has_peers and process.simulation.confirms_failures
-        self._withheld_tasks = deque()
+        self._withheld_tasks = []
         self._max_task_count = random.choice([0, 0, 3])  # Unfinished ones, as with a pool.
         self._step_count = self._item_count = 0
         self._is_scheduled = False
@@ -166,8 +166,11 @@ class SimulatedPipeline:
 
     def release_task(self, task):
         check_equal(task.host_failures, set(), "the good rows that a task skips")
-        self._withheld_tasks.popleft()
+        self._withheld_tasks = [other for other in self._withheld_tasks if other is not task.task]
         self._scheduler.finish_task(task.task, task.result)
+
+    def list_changed_sources(self, change):
+        return self.sequencer.list_changed_sources(change)
 
     def apply_event(self, event):
         self._scheduler.handle_event(event)
@@ -252,7 +255,8 @@ class SimulatedPipeline:
         result = TaskResult(*results[3:5], _ROW_BYTES, 0.0, results.skipped)
         evaluated = SimpleNamespace(task=task, result=result, host_failures=set())
         self._withheld_tasks.append(task)
-        self._gate.add_task(evaluated, self._draw_failures(evaluated) * self._needs_confirmation)
+        groups = self._draw_failures(evaluated) * self._needs_confirmation
+        self._gate.add_task(evaluated, task.list_sources(), groups)
 
     def _draw_failures(self, evaluated):
         """Return the bad rows, and some others that fail until their verdict, by source."""

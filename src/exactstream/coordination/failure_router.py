@@ -3,11 +3,13 @@
 from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from itertools import chain
 
 from msgspec.structs import replace
 
 from exactstream.order.events import (
     AuditorEvent,
+    FailureNotice,
     FailureReport,
     FailureVerdict,
     ProbeReport,
@@ -18,6 +20,7 @@ from exactstream.order.events import (
 
 # A verifier can be paused, dead or busy with a slow row. The delay doubles with each further one.
 _HEDGE_SECONDS = 2.0
+_MAX_NOTICE_COUNT = 256  # Each costs a message to every worker.
 
 _ReportKey = tuple[object, ...]  # Equal for the replicas of a rank that share a pipeline.
 
@@ -64,6 +67,7 @@ class FailureRouter:
         self._hosts: deque[str] = deque()  # Its keys, in rotation.
         self._reports: dict[_ReportKey, _PendingReport] = {}
         self._request_keys: dict[int, _ReportKey] = {}
+        self._notice_count = 0
 
     def add_worker(self, worker: int) -> None:
         if worker in self._absent_workers:
@@ -102,6 +106,11 @@ class FailureRouter:
             workers = (reporter, pending.verifiers[answer.request_id]) if row_ids else ()
             names = map(self._describe_worker, workers)
             self._send_event(reporter, FailureVerdict(pending.report.report_id, row_ids, *names))
+        if pending.report.is_recurring and failed_ids and self._notice_count < _MAX_NOTICE_COUNT:
+            self._notice_count += 1
+            notice = FailureNotice(pending.report.source, sorted(failed_ids))
+            for worker in chain.from_iterable(self._host_workers.values()):
+                self._send_event(worker, notice)
 
     def forward_range_event(self, worker: int, event: RangeEvent) -> None:
         """Pass a request to the next verifier, and a response back. Either may be lost."""

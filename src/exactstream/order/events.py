@@ -101,6 +101,14 @@ class FailureReport(Message, frozen=True):
     source: str
     epoch: int
     rows: list[FailedRow]
+    is_recurring: bool = False  # Whether each of the source's short epochs repeats these calls.
+
+
+class FailureNotice(Message, frozen=True):
+    """Two workers have failed on these rows of a recurring report, so they need no further one."""
+
+    source: str
+    row_ids: list[int]
 
 
 class FailureVerdict(Message, frozen=True):
@@ -233,5 +241,5 @@ AuditEvent = (
 )
 SequencerEvent = Progress | SlotReport | SummaryReport | PrefetchFailure | AuditEvent
 # Each is for one worker, and not for its replicas.
-AuditorEvent = ProbeRequest | FailureVerdict | RangeEvent
+AuditorEvent = ProbeRequest | FailureVerdict | FailureNotice | RangeEvent
 PlannerEvent = Confirmation | SummaryRequest | PhaseChange | AuditorEvent

@@ -3,7 +3,7 @@
 import sys
 from bisect import bisect_left
 from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -176,6 +176,11 @@ class Sequencer:
         if request and request.needs_lengths:
             demands[self._summarized_ids] = remaining_counts[self._summarized_ids]
         return demands
+
+    def list_changed_sources(self, change: PhaseChange) -> Collection[int]:
+        """Return the sources whose positions or results `change` can replace."""
+        is_partial = change.phase.deferred_skips == self.schedule.phase.deferred_skips
+        return change.ranges.keys() if is_partial else range(len(self.source_names))
 
     def list_next_positions(self, demands: IntArray) -> tuple[IntArray, IntArray, IntArray]:
         """Return the queues with a demand, those demands, and the positions that they refer to."""

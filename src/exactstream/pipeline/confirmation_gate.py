@@ -1,13 +1,14 @@
 """Withholds a task's results until another worker has evaluated its failed rows."""
 
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 from itertools import count
 from typing import Generic, Protocol, TypeVar
 
 from exactstream.order.events import (
     FailedRow,
+    FailureNotice,
     FailureReport,
     FailureVerdict,
     PhaseChange,
@@ -31,27 +32,37 @@ class GateListener(Protocol[T_contra]):
     def release_task(self, task: T_contra) -> None:
         """Pass the results to the scheduler."""
 
+    def list_changed_sources(self, change: PhaseChange) -> Collection[int]:
+        """Return the sources whose positions or results `change` can replace."""
+
     def apply_event(self, event: PlannerEvent) -> None: ...
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _WithheldTask(Generic[T]):
     task: T
+    source_indices: set[int]
     report_count: int = 0  # Those without a verdict.
 
 
 class ConfirmationGate(Generic[T]):
-    """Releases tasks in order, each once all its failures are confirmed. It performs no I/O.
+    """Releases each source's tasks in order, once their failures are confirmed. It does no I/O.
 
     No step, cursor or summary can therefore skip a row that only one worker has seen fail.
     """
 
     def __init__(
-        self, listener: GateListener[T], send_event: Callable[[FailureReport], None]
+        self,
+        listener: GateListener[T],
+        send_event: Callable[[FailureReport], None],
+        recurring_sources: Collection[str] = (),
     ) -> None:
+        """See `FailureReport.is_recurring` for the last argument."""
+        self._recurring_sources = recurring_sources
+        self._confirmed_rows: set[tuple[str, int]] = set()
         self._listener = listener
         self._send_event = send_event
-        self._tasks: deque[_WithheldTask[T]] = deque()
+        self._tasks: list[_WithheldTask[T]] = []
         self._report_ids = count()
         self._reports: dict[int, tuple[_WithheldTask[T], str]] = {}  # With the source name.
         self._deferred_events: deque[PlannerEvent] = deque()  # From a `PhaseChange` on.
@@ -68,24 +79,31 @@ class ConfirmationGate(Generic[T]):
     def has_deferred_events(self) -> bool:
         return bool(self._deferred_events)
 
-    def add_task(self, task: T, failure_groups: Iterable[FailureGroup]) -> None:
-        self._tasks.append(withheld := _WithheldTask(task))
-        for source, epoch, rows in failure_groups:
-            self._reports[report_id := next(self._report_ids)] = (withheld, source)
-            withheld.report_count += 1
-            self._send_event(FailureReport(report_id, source, epoch, rows))
+    def add_task(
+        self, task: T, source_indices: set[int], failure_groups: Iterable[FailureGroup]
+    ) -> None:
+        self._tasks.append(withheld := _WithheldTask(task, source_indices))
+        for source, epoch, failed_rows in failure_groups:
+            if rows := [r for r in failed_rows if (source, r.row_id) not in self._confirmed_rows]:
+                self._reports[report_id := next(self._report_ids)] = (withheld, source)
+                withheld.report_count += 1
+                is_recurring = source in self._recurring_sources
+                self._send_event(FailureReport(report_id, source, epoch, rows, is_recurring))
         self._release_tasks()
 
     def handle_event(self, event: PlannerEvent) -> None:
-        """Apply events in order. A `PhaseChange` can move the positions of any unreleased task."""
+        """Apply events in order. A `PhaseChange` waits for the tasks whose positions it moves."""
         if isinstance(event, FailureVerdict):
             self._apply_verdict(event)
+        elif isinstance(event, FailureNotice):
+            self._confirmed_rows.update((event.source, row_id) for row_id in event.row_ids)
         else:
             self._deferred_events.append(event)
         while self._deferred_events:
-            if isinstance(self._deferred_events[0], PhaseChange):
+            if isinstance(change := self._deferred_events[0], PhaseChange):
                 self._listener.finish_tasks(should_wait=True)
-                if self._tasks:
+                indices = self._listener.list_changed_sources(change)
+                if not all(task.source_indices.isdisjoint(indices) for task in self._tasks):
                     return
             self._listener.apply_event(self._deferred_events.popleft())
 
@@ -101,5 +119,10 @@ class ConfirmationGate(Generic[T]):
         self._release_tasks()
 
     def _release_tasks(self) -> None:
-        while self._tasks and not self._tasks[0].report_count:
-            self._listener.release_task(self._tasks.popleft().task)
+        blocked_indices: set[int] = set()
+        for task in list(self._tasks):
+            if task.report_count or not blocked_indices.isdisjoint(task.source_indices):
+                blocked_indices |= task.source_indices
+            else:
+                self._tasks.remove(task)
+                self._listener.release_task(task.task)

@@ -17,7 +17,7 @@ import numpy as np
 
 from exactstream.errors import format_message, get_error_type_name
 from exactstream.order.events import (
-    FailureVerdict,
+    AuditorEvent,
     PhaseChange,
     PlannerEvent,
     PrefetchFailure,
@@ -270,7 +270,7 @@ class Pipeline:
                 elif isinstance(event, ProbeRequest):
                     self._probes.add_request(event)
                 elif event is not None:
-                    self._event_count += not isinstance(event, FailureVerdict)
+                    self._event_count += not isinstance(event, AuditorEvent)
                     if isinstance(event, SummaryRequest | PhaseChange):
                         self._unanswered_event = event
                     self._processor.handle_event(event)

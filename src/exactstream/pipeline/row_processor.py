@@ -2,7 +2,7 @@
 
 import time
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from functools import partial
@@ -165,7 +165,11 @@ class RowProcessor:
         self._recorder = recorder
         self._growth_trigger = GrowthTrigger()
         self._started_tasks: deque[_StartedTask] = deque()
-        self.gate: ConfirmationGate[_EvaluatedTask] = ConfirmationGate(self, send_event)
+        has_context = pool and pool.options.with_context
+        recurring = {s.name for s in settings.sources if s.row_count <= state.split_count}
+        self.gate = ConfirmationGate[_EvaluatedTask](
+            self, send_event, () if has_context else recurring
+        )
         self._needs_confirmation = pipeline.has_peers
         self._lists_as_numpy = pipeline.lists_as_numpy
         self._source_row_counts = np.zeros(len(names), np.int64)
@@ -183,6 +187,11 @@ class RowProcessor:
     def handle_event(self, event: PlannerEvent) -> None:
         """Pass an event to the scheduler, once no task holds positions that it could move."""
         self.gate.handle_event(event)
+
+    def list_changed_sources(self, change: PhaseChange) -> Collection[int]:
+        """Withheld tasks also need their entries of `_divided_rows`."""
+        indices = self._scheduler.sequencer.list_changed_sources(change)
+        return {*indices, *(source for source, _ in self._divided_rows)}
 
     def apply_event(self, event: PlannerEvent) -> None:
         if isinstance(event, PhaseChange):
@@ -217,9 +226,8 @@ class RowProcessor:
         while tasks and (should_wait or not tasks[0].count_running_calls()):
             evaluated = self._collect_results(tasks.popleft())
             needs_confirmation = self._needs_confirmation and evaluated.failures
-            self.gate.add_task(
-                evaluated, self._group_failures(evaluated) if needs_confirmation else ()
-            )
+            groups = self._group_failures(evaluated) if needs_confirmation else ()
+            self.gate.add_task(evaluated, evaluated.started.task.list_sources(), groups)
 
     def release_task(self, task: _EvaluatedTask) -> None:
         self._scheduler.finish_task(task.started.task, self._create_result(task))

@@ -35,6 +35,8 @@ from exactstream.reading.tasks import RowTask, take_task
 
 _PLANNED_ROW_COUNT = 16_384  # Planned ahead of the demand, to amortize the cost of planning.
 _MIN_PLANNED_QUEUE_ROWS = 16
+# A queue with fewer than the first number of rounds beyond a phase's end is filled to the second.
+_NEXT_PHASE_ROUND_COUNTS = np.array([2, 4])
 # The step log then outlasts a store outage of 60 s, although phases and refills hold it back.
 _OWNER_RESULT_SECONDS = 110.0
 _OWNER_TASK_SECONDS = 0.03  # A new ownership's first rows wait for the tasks of the others.
@@ -55,7 +57,7 @@ class Scheduler:
     """Drives a rank's `Sequencer` within one memory budget.
 
     The caller repeats: `advance_rounds`, take `sequencer.builder.steps`, `take_task`, and
-    `take_reads`. It finishes reads in any order, and tasks in the order in which it took them.
+    `take_reads`. It finishes reads in any order, and each source's tasks in order.
     """
 
     def __init__(
@@ -134,7 +136,7 @@ class Scheduler:
         return item_count + round(job_item_count * self._rank_share), byte_count
 
     def handle_event(self, event: PlannerEvent) -> None:
-        """See `Sequencer.handle_event`. All tasks must be finished before a `PhaseChange`."""
+        """See `Sequencer.handle_event`. A `PhaseChange` needs its sources' tasks finished."""
         replaced_ids = self.sequencer.handle_event(event)
         self._is_idle = False
         if isinstance(event, PhaseChange):
@@ -236,6 +238,8 @@ class Scheduler:
                     max_count = 1
             task = take_task(self._plan, task_demands, max_count, self._limits.memory)
             self._has_untaken_demands = bool((demands > self._plan.pending_counts).any())
+        elif not self._has_demands and self.sequencer.is_phase_complete:
+            task = self._take_next_phase_task()
         self._is_idle = task is None and not self.can_advance
         if self._is_idle and not self._has_demands:
             self._progress.send_report(sys.maxsize)
@@ -339,6 +343,32 @@ class Scheduler:
 
     def _get_batch_size(self) -> int:
         return self._settings.job.get_batch_size(self.sequencer.builder.boundary.step)
+
+    def _take_next_phase_task(self) -> RowTask | None:
+        """Return rows of the large sources for the next rounds, while the planner ends the phase.
+
+        A short phase then waits neither for their transform nor for verdicts on their failures.
+        """
+        sequencer, plan, phase = self.sequencer, self._plan, self.sequencer.schedule.phase
+        split_count, assembled_slot = sequencer.split_count, sequencer.assembled_slot
+        if len(sequencer.schedule.shares) < 2:
+            return None
+        unit_count = max(split_count, self._get_batch_size())
+        ready_count = sequencer.ready_round * split_count - assembled_slot
+        max_count = self._result_item - sequencer.builder.assembled_item_count
+        if phase.stop_item is not None:  # A source may get the weight 0 there.
+            used_count = assembled_slot - phase.first_round * split_count
+            max_count = min(max_count, phase.stop_item - phase.first_item - used_count - unit_count)
+        is_large = [not s.is_in_tail and s.settings.row_count > split_count for s in phase.sources]
+        rates = plan.row_rates * np.array(is_large)[sequencer.queues.source_indices]
+        item_counts = np.minimum(ready_count + unit_count * _NEXT_PHASE_ROUND_COUNTS, max_count)
+        row_counts = (item_counts[:, None] * rates).astype(np.int64) - sequencer.buffer.row_counts
+        max_counts = sequencer.queues.lengths - sequencer.buffer.get_stop_indices()
+        min_demands, demands = np.minimum(row_counts, max_counts).clip(0)
+        if (min_demands <= plan.pending_counts).all():
+            return None
+        plan.extend_queues(demands, demands, demands)
+        return take_task(plan, demands, self._limits.count_short_task_rows(), self._limits.memory)
 
     def _start_phase(self) -> None:
         self._has_untaken_demands = False

@@ -108,6 +108,11 @@ class PrefetchLimits:
         )
         self.task_row_count = max(1, int(limit))
 
+    def count_short_task_rows(self) -> int:
+        """Count the rows of a task that barely delays an answer to the planner."""
+        row_count = int(_MAX_FIRST_TASK_SECONDS / max(self._row_seconds, 1e-9))
+        return max(1, min(row_count, self.task_row_count))
+
     def choose_distances(self, batch_size: int, world_size: int) -> tuple[float, float]:
         """Return how far ahead of the consumer to transform rows, and to plan their reads."""
         split_count, depth = self._plan.sequencer.split_count, self.depth

@@ -68,6 +68,7 @@ class RowPlan:
         self.packing = settings.packing
         self._block_tables: dict[int, BlockTable] = {}
         self.reads = ReadQueue(self.cache, self._block_tables)
+        self.pending_counts = EMPTY_INTEGERS
         self._awaited_pages = EMPTY_INTEGERS  # By queue, 1 + the page that it lacks, or 0.
         self._awaited_addresses = EMPTY_INTEGERS  # The address of the row that needs that page.
         self._waiting_queues: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
@@ -91,7 +92,7 @@ class RowPlan:
         self._awaited_pages = extend_array(self._awaited_pages, len(queues))
         self._awaited_pages[replaced_ids] = 0
         self._awaited_addresses = extend_array(self._awaited_addresses, len(queues))
-        self.pending_counts = np.zeros(len(queues), np.int64)
+        self.pending_counts = extend_array(self.pending_counts, len(queues))
         max_counts = queues.lengths - self.sequencer.buffer.get_stop_indices()
         max_counts[replaced_ids] = 0
         if len(removed := self.table.truncate_queues(max_counts)):

@@ -25,6 +25,9 @@ class RowTask(NamedTuple):
     excluded_offsets: IntArray  # These rows cannot be decoded.
     divided_offsets: IntArray  # These rows can occur more than once in this phase.
 
+    def list_sources(self) -> set[int]:
+        return set(self.source_indices[self.counts.cumsum() - 1].tolist())
+
     def list_delivery_order(self) -> IntArray:
         """Return the rows' offsets by source, and then by round.
 
