@@ -169,6 +169,9 @@ class SimulatedPipeline:
         self._withheld_tasks = [other for other in self._withheld_tasks if other is not task.task]
         self._scheduler.finish_task(task.task, task.result)
 
+    def can_change_phase(self, change):
+        return self.sequencer.can_change_phase(change)
+
     def list_changed_sources(self, change):
         return self.sequencer.list_changed_sources(change)
 
@@ -205,6 +208,8 @@ class SimulatedPipeline:
         is_busy = True
         while is_busy:
             self._advance_rounds(now)
+            while self._gate.apply_events():
+                self._advance_rounds(now)
             has_capacity = self._gate.has_capacity
             if task := has_capacity and scheduler.take_task():
                 self._tasks.append((task, self._list_positions(task)))

@@ -473,6 +473,7 @@ class Coordinator:
             lambda worker: self.membership.members[worker].host_name,
         )
         self._planner.weight_queue = create_weight_queue(point)
+        self._planner.sends_early_changes = True
         self._collector = CheckpointCollector(
             settings, self._planner, self._timeouts.checkpoint_seconds, send_message
         )

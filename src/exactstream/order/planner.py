@@ -60,6 +60,7 @@ class Planner:
 
     Attributes:
         weight_queue: Call `advance_round` after adding a change.
+        sends_early_changes: Whether a `PhaseChange` may precede `Sequencer.can_change_phase`.
     """
 
     def __init__(
@@ -74,6 +75,7 @@ class Planner:
         self.confirmed_round = state.slot // state.split_count
         self.phase_index = 0
         self.weight_queue = WeightQueue()
+        self.sends_early_changes = False
         self._settings = settings
         self._world_size = world_size
         self._worker_count = world_size * replica_count
@@ -120,8 +122,7 @@ class Planner:
         if self._schedule.stale_tails:
             self._send_request(self._schedule.stale_tails, needs_lengths=True)
         elif ready_round == self._schedule.stop_round:
-            stop_slot = ready_round * self.start.split_count
-            self._change_phase(self._rules.end_phase(self._schedule, stop_slot))
+            self._end_phase(ready_round)
         elif is_exhausted:
             self._request_summaries()
         elif has_advanced:
@@ -196,6 +197,10 @@ class Planner:
         self._change_phase(Transition(phase, {}, {}))
         return True
 
+    def _end_phase(self, stop_round: int) -> None:
+        self.confirmed_round, stop_slot = stop_round, stop_round * self.start.split_count
+        self._change_phase(self._rules.end_phase(self._schedule, stop_slot))
+
     def _request_summaries(self) -> None:
         if self.confirmed_round * self.start.split_count < self.start.slot:
             raise TransformError(NONDETERMINISM_MESSAGE)
@@ -243,7 +248,14 @@ class Planner:
         tail_counts = create_schedule(transition.phase, self.start.split_count).tail_counts
         for index in sorted(summaries.keys() & tail_counts):
             self._check_item_count(index, int(tail_counts[index].sum()))
+        has_only_tails = summaries.keys() <= tail_counts.keys() and not self._schedule.stale_tails
         self._change_phase(transition)
+        # Only these sources lacked an item in this round, and a tail has all of its items.
+        is_ready = has_only_tails and self._settings.is_mixture and phase.order_version > 1
+        if self.sends_early_changes and is_ready and not self._schedule.stale_tails:
+            stop_round = self._schedule.stop_round
+            if stop_round is not None and stop_round <= request.round_index + 1:
+                self._end_phase(stop_round)
 
     def _merge_summaries(self, source_index: int) -> SourceSummaries:
         """Take each split's summary from its owner. Raise `ValueError` unless each has one."""

@@ -177,6 +177,10 @@ class Sequencer:
             demands[self._summarized_ids] = remaining_counts[self._summarized_ids]
         return demands
 
+    def can_change_phase(self, change: PhaseChange) -> bool:
+        """Return whether all rounds that precede `change` have their results."""
+        return self._progress is not None and self.ready_round >= change.phase.first_round
+
     def list_changed_sources(self, change: PhaseChange) -> Collection[int]:
         """Return the sources whose positions or results `change` can replace."""
         is_partial = change.phase.deferred_skips == self.schedule.phase.deferred_skips

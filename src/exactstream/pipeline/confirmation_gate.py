@@ -32,6 +32,8 @@ class GateListener(Protocol[T_contra]):
     def release_task(self, task: T_contra) -> None:
         """Pass the results to the scheduler."""
 
+    def can_change_phase(self, change: PhaseChange) -> bool: ...
+
     def list_changed_sources(self, change: PhaseChange) -> Collection[int]:
         """Return the sources whose positions or results `change` can replace."""
 
@@ -66,10 +68,11 @@ class ConfirmationGate(Generic[T]):
         self._report_ids = count()
         self._reports: dict[int, tuple[_WithheldTask[T], str]] = {}  # With the source name.
         self._deferred_events: deque[PlannerEvent] = deque()  # From a `PhaseChange` on.
+        self._is_draining = False  # Whether the first of them waits only for verdicts.
 
     @property
     def has_capacity(self) -> bool:
-        return not self._deferred_events and len(self._tasks) < _MAX_TASK_COUNT
+        return not self._is_draining and len(self._tasks) < _MAX_TASK_COUNT
 
     @property
     def is_waiting_for_verdict(self) -> bool:
@@ -99,13 +102,24 @@ class ConfirmationGate(Generic[T]):
             self._confirmed_rows.update((event.source, row_id) for row_id in event.row_ids)
         else:
             self._deferred_events.append(event)
-        while self._deferred_events:
-            if isinstance(change := self._deferred_events[0], PhaseChange):
+        self.apply_events()
+
+    def apply_events(self) -> bool:
+        """Apply the deferred events that have become due. Return whether there was one."""
+        events, event_count = self._deferred_events, len(self._deferred_events)
+        while events:
+            if isinstance(change := events[0], PhaseChange):
+                if not self._listener.can_change_phase(change):
+                    break
                 self._listener.finish_tasks(should_wait=True)
                 indices = self._listener.list_changed_sources(change)
-                if not all(task.source_indices.isdisjoint(indices) for task in self._tasks):
-                    return
-            self._listener.apply_event(self._deferred_events.popleft())
+                self._is_draining = not all(
+                    t.source_indices.isdisjoint(indices) for t in self._tasks
+                )
+                if self._is_draining:
+                    break
+            self._listener.apply_event(events.popleft())
+        return len(events) < event_count
 
     def _apply_verdict(self, verdict: FailureVerdict) -> None:
         if (

@@ -282,6 +282,8 @@ class Pipeline:
         self._is_waiting_for_planner = False
         processor.finish_tasks(should_wait=False)
         self._advance_rounds(now := time.monotonic())
+        while processor.gate.apply_events():
+            self._advance_rounds(now)
         if not processor.gate.has_deferred_events:
             self._unanswered_event = None
         self._send_resume_blocks()

@@ -188,6 +188,9 @@ class RowProcessor:
         """Pass an event to the scheduler, once no task holds positions that it could move."""
         self.gate.handle_event(event)
 
+    def can_change_phase(self, change: PhaseChange) -> bool:
+        return self._scheduler.sequencer.can_change_phase(change)
+
     def list_changed_sources(self, change: PhaseChange) -> Collection[int]:
         """Withheld tasks also need their entries of `_divided_rows`."""
         indices = self._scheduler.sequencer.list_changed_sources(change)
