@@ -1,23 +1,27 @@
 """Encodes a step, the end of the data or an error as a record in shared memory."""
 
 import pickle
+from itertools import accumulate, pairwise
 from types import SimpleNamespace
 from typing import Any
 
 from exactstream.errors import TransformError
 from exactstream.ipc.rpc import copy_error
+from exactstream.order.steps import Step
 from exactstream.pipeline.step_queue import PrefetchedStep
 from exactstream.transform.results import (
     PickledResult,
-    ResultError,
+    create_unpickle_error,
     pickle_result,
+    split_pickles,
     unpickle_result,
 )
 
 _LENGTH_BYTES = 8
+_MIN_SEPARATE_PART_BYTES = 4096  # Joining shorter parts takes less time than writing each.
 
 
-def _encode_header(value: object, part_lengths: dict[int | None, int]) -> list[Any]:
+def _encode_header(value: object, part_lengths: list[int]) -> list[Any]:
     """Large buffers are parts of their own, and are not copied."""
     parts: list[Any] = []
     pickle.Pickler(SimpleNamespace(write=parts.append), protocol=5).dump((value, part_lengths))
@@ -26,23 +30,26 @@ def _encode_header(value: object, part_lengths: dict[int | None, int]) -> list[A
 
 
 def encode_step(entry: PrefetchedStep) -> list[Any]:
-    """Return a record's parts: a header, a pickle of the rows, and each `PickledResult`."""
+    """Return a record's parts: a header, a pickle of the plain rows, and each `PickledResult`."""
     step = entry.step
     rows = step.rows
-    parts: dict[int | None, bytes] = {}  # By the offset of the row.
+    parts: list[bytes] = []
     if isinstance(rows, list):
         step.rows = []
-        other_rows = [None if type(row) is PickledResult else row for row in rows]
-        parts[None] = pickle_result(other_rows, checks_images=False)
-        parts |= {i: row.data for i, row in enumerate(rows) if type(row) is PickledResult}
-    header = _encode_header(entry, {offset: len(part) for offset, part in parts.items()})
+        if PickledResult in map(type, rows):
+            parts, plain_rows = split_pickles(rows)
+            parts.insert(0, pickle_result(plain_rows, checks_images=False))
+        else:
+            parts = [pickle_result(rows, checks_images=False)]
+    header = _encode_header(entry, lengths := list(map(len, parts)))
     step.rows = rows
-    return [*header, *parts.values()]
+    is_short = sum(lengths) < _MIN_SEPARATE_PART_BYTES * len(parts)
+    return [*header, b"".join(parts)] if is_short else [*header, *parts]
 
 
 def encode_end(error: BaseException | None) -> list[Any]:
     """Encode the last record. Without `error`, the data has ended."""
-    return _encode_header(None if error is None else copy_error(error), {})
+    return _encode_header(None if error is None else copy_error(error), [])
 
 
 def decode_record(record: memoryview) -> PrefetchedStep | None:
@@ -53,12 +60,22 @@ def decode_record(record: memoryview) -> PrefetchedStep | None:
     if isinstance(entry, BaseException):
         raise entry
     if entry and part_lengths:
-        step = entry.step
-        step.rows = rows = unpickle_result(record[stop : (stop := stop + part_lengths.pop(None))])
-        for offset, length in part_lengths.items():
-            try:
-                rows[offset] = unpickle_result(record[stop : (stop := stop + length)])
-            except ResultError as error:
-                row = f"row ID {step.row_ids[offset]} of source {step.source_names[offset]!r}"
-                raise TransformError(f"{error}, at {row}") from None
+        bounds = pairwise(accumulate(part_lengths, initial=stop))
+        plain_part, *parts = [record[start:stop] for start, stop in bounds]
+        plain_rows = unpickle_result(plain_part)
+        entry.step.rows = rows = _unpickle_rows(entry.step, parts) if parts else plain_rows
+        for offset, row in plain_rows.items() if parts else ():
+            rows[offset] = row
     return entry
+
+
+def _unpickle_rows(step: Step, parts: list[memoryview]) -> list[Any]:
+    rows: list[Any] = []
+    try:
+        rows.extend(map(pickle.loads, parts))  # It keeps the rows before an exception.
+    except MemoryError:
+        raise
+    except Exception as error:
+        row = f"row ID {step.row_ids[len(rows)]} of source {step.source_names[len(rows)]!r}"
+        raise TransformError(f"{create_unpickle_error(error)}, at {row}") from None
+    return rows

@@ -22,7 +22,7 @@ from exactstream.transform.results import (
     IMMUTABLE_TYPES,
     PickledResult,
     ResultError,
-    pickle_result,
+    ResultPickler,
     unpickle_result,
 )
 
@@ -94,6 +94,7 @@ class _Call(NamedTuple):
     progress: memoryview
     values: list[Any]
     failures: dict[int, Failure]
+    copy_result: Callable[[Any], Any]
 
 
 @dataclass
@@ -135,7 +136,9 @@ class TransformCaller:
         if sum(1 for _ in traceback.walk_stack(sys._getframe())) < _STACK_DEPTH:
             return self.transform_rows(task, progress)
         rows = task.rows
-        call = _Call(rows, task.contexts, task, progress, [None] * len(rows), {})
+        call = _Call(
+            rows, task.contexts, task, progress, [None] * len(rows), {}, self._create_copier(task)
+        )
         if not self.source_functions:
             self._call_transform(self.function, call, range(len(rows)))
             return call.values, call.failures
@@ -166,7 +169,7 @@ class TransformCaller:
         self, predicate: RowFunction, call: _Call, indices: Sequence[int]
     ) -> list[int]:
         """Return the indices of the rows that `predicate` keeps."""
-        rows, _, _, progress, _, failures = call
+        rows, _, _, progress, _, failures, _ = call
         kept_indices = []
         for index in indices:
             progress[0] = index
@@ -187,7 +190,7 @@ class TransformCaller:
         *,
         has_filter: bool = False,
     ) -> None:
-        rows, contexts, task, progress, values, failures = call
+        rows, contexts, task, progress, values, failures, copy_result = call
         if is_unchanged := function is None and not self.convert_result:
             loads_images = has_filter and task.checks_images and has_decoded_images()
             function = _load_row if loads_images else _get_row
@@ -202,17 +205,18 @@ class TransformCaller:
         for index in indices:
             progress[0], row = index, rows[index]
             try:
-                holder = [function(row, contexts[index]) if contexts else function(row)]
-                values[index] = self._copy_result(holder, task) if needs_copy else row
+                value = function(row, contexts[index]) if contexts else function(row)
+                values[index] = copy_result(value) if needs_copy else row
             except ResultError:
                 raise
             except BaseException as error:
                 failures[index] = self._describe_error(error)
+            value = None  # A remaining view would keep the next call from resizing its buffer.
 
     def _call_batches(
         self, function: RowFunction, call: _Call, indices: Sequence[int], size: int
     ) -> None:
-        rows, contexts, task, progress, values, failures = call
+        rows, contexts, _, progress, values, failures, copy_result = call
         columns = [rows, contexts] if contexts else [rows]
         for batch in (indices[start : start + size] for start in range(0, len(indices), size)):
             progress[0] = batch[0]
@@ -226,29 +230,31 @@ class TransformCaller:
                 failures.update(dict.fromkeys(batch, failure))
                 continue
             _check_results(results, len(batch))
-            results = [[value] for value in results]
-            _check_results(results, len(batch))
-            for index, holder in zip(batch, results, strict=True):
+            _check_results(results := list(results), len(batch))
+            for offset, index in enumerate(batch):
                 try:
-                    values[index] = self._copy_result(holder, task)
+                    values[index] = copy_result(results[offset])
                 except ResultError:
                     raise
                 except Exception as error:
                     failures[index] = self._describe_error(error)
+            del results
 
-    def _copy_result(self, holder: list[Any], task: TransformTask) -> Any:
-        """Copy or convert `holder[0]`, before a call that could reuse its buffers."""
-        try:
-            if self.convert_result:
-                return self.convert_result(holder[0])
-            if type(holder[0]) in IMMUTABLE_TYPES:
-                return holder[0]
-            data = pickle_result(holder[0], checks_images=task.checks_images)
-            if not self.returns_pickles:
-                return unpickle_result(data)
-            return PickledResult(data, compute_value_digest(holder[0]) if task.is_unbatched else 0)
-        finally:
-            holder.clear()  # A remaining view would keep that call from resizing its buffer.
+    def _create_copier(self, task: TransformTask) -> Callable[[Any], Any]:
+        """Return what copies or converts a result, before a call that could reuse its buffers."""
+        pickle_result = ResultPickler(checks_images=task.checks_images).pickle_result
+        returns_pickles, needs_digest = self.returns_pickles, task.is_unbatched
+
+        def copy_result(value: Any) -> Any:
+            if type(value) in IMMUTABLE_TYPES:
+                return value
+            if not returns_pickles:
+                return unpickle_result(pickle_result(value))
+            if needs_digest:
+                return PickledResult(pickle_result(value), compute_value_digest(value))
+            return PickledResult(pickle_result(value))
+
+        return self.convert_result or copy_result
 
     def _describe_error(self, error: BaseException) -> Failure:
         failure = classify_error(error)

@@ -19,6 +19,7 @@ from exactstream.transform.pillow_settings import (
     apply_pillow_settings,
     read_pillow_settings,
 )
+from exactstream.transform.results import PickledResult, split_pickles
 
 
 class TransformProcess:
@@ -46,7 +47,11 @@ class TransformProcess:
 
     def transform_rows(self, task: TransformTask) -> TransformResult:
         picklable_task = task._replace(describe_row=str, row_keys=None)
-        values, failures, self.cpu_nanoseconds = self._call("transform_rows", picklable_task)
+        reply = self._call("transform_rows", picklable_task)
+        pickles, other_values, failures, self.cpu_nanoseconds = reply
+        values = list(map(PickledResult, pickles))
+        for index, value in other_values.items():
+            values[index] = value
         return values, failures
 
     def call_factories(self) -> None:
@@ -114,7 +119,13 @@ class TransformService:
         for index, failure in failures.items():
             if self._remedy and failure.traceback and failure.kind is not FailureKind.BAD_ROW:
                 failures[index] = failure._replace(traceback=f"{failure.traceback}\n{self._remedy}")
-        return values, failures, time.process_time_ns()
+        # A list of bytes is far quicker to send, but lacks the digests of a probe.
+        parts = (
+            ([b""] * len(values), dict(enumerate(values)))
+            if task.is_unbatched
+            else split_pickles(values)
+        )
+        return *parts, failures, time.process_time_ns()
 
     def _get_caller(self) -> TransformCaller:
         if self._caller is None:

@@ -1,15 +1,15 @@
 """Serializes each result of a transform before its next call, which may reuse any buffer."""
 
-import io
 import operator
 import pickle
 import sys
 from contextlib import suppress
-from dataclasses import dataclass
 from functools import lru_cache, reduce
-from typing import Any
+from types import SimpleNamespace
+from typing import Any, cast
 
 import numpy as np
+from msgspec import Struct
 
 from exactstream.errors import TransformError, describe_error
 from exactstream.formats.animations import keep_file_data, reduce_animation
@@ -17,6 +17,8 @@ from exactstream.formats.images import is_animation, is_image_file, is_open_imag
 from exactstream.memory_errors import find_memory_phrase
 
 IMMUTABLE_TYPES = frozenset({type(None), bool, int, float, str, bytes})
+_NONE = pickle.dumps(None, 0)
+_MAX_REUSE_BYTES = 32 << 10  # A memo that has grown takes long to clear.
 _HEAP_TYPE_FLAG = 1 << 9
 _ARRAY_PICKLE_METHODS = ("__reduce__", "__reduce_ex__", "__setstate__")
 _REMEDY = (
@@ -29,8 +31,7 @@ class ResultError(TransformError):
     """A result cannot be copied. That is the fault of the transform, and not of its row."""
 
 
-@dataclass(frozen=True, slots=True)
-class PickledResult:
+class PickledResult(Struct, gc=False):
     """A result on its way to the trainer. The pipeline process may lack its classes.
 
     Attributes:
@@ -43,35 +44,63 @@ class PickledResult:
     def __sizeof__(self) -> int:
         return len(self.data)
 
-    def __reduce__(self) -> tuple[Any, ...]:
-        return PickledResult, (self.data, self.digest)
+
+class ResultPickler:
+    """Pickles results one by one. Creating a pickler takes longer than pickling a short row."""
+
+    def __init__(self, *, checks_images: bool = True) -> None:
+        self._checks_images = checks_images
+        self._reset_pickler()
+
+    def pickle_result(self, value: object) -> bytes:
+        """Return the pickle of `value`, with the pixels of its images.
+
+        Raises:
+            ResultError: `value` cannot be pickled.
+            Exception: Memory is exhausted, or, with `checks_images`, an image has invalid pixels.
+        """
+        try:
+            try:
+                self._pickler.dump(value)
+            except RecursionError:  # A parser can return a deeper tree than pickle can traverse.
+                self._reset_pickler()
+                self._pickler.dump(_InnermostFirst(value))
+            if len(parts := self._parts) == 1 and len(parts[0]) < _MAX_REUSE_BYTES:
+                self._pickler.clear_memo()
+                return cast(bytes, parts.pop())
+            data = b"".join(
+                part.raw() if type(part) is pickle.PickleBuffer else part for part in parts
+            )
+        except Exception as error:
+            has_image_error = bool(self._pickler.image_errors)
+            self._reset_pickler()
+            if has_image_error or isinstance(error, MemoryError) or find_memory_phrase(str(error)):
+                raise
+            message = f"a result of the transform cannot be pickled ({describe_error(error)})"
+            raise ResultError(f"{message}. {_REMEDY}") from None
+        except BaseException:
+            self._reset_pickler()
+            raise
+        self._reset_pickler()
+        return data
+
+    def _reset_pickler(self) -> None:
+        self._parts: list[Any] = []
+        self._pickler = _ResultPickler(SimpleNamespace(write=self._parts.append), protocol=5)
+        self._pickler.image_errors = [] if self._checks_images else None
 
 
 def pickle_result(value: object, *, checks_images: bool = True) -> bytes:
-    """Return the pickle of `value`, with the pixels of its images.
+    """See `ResultPickler.pickle_result`."""
+    return ResultPickler(checks_images=checks_images).pickle_result(value)
 
-    Raises:
-        ResultError: `value` cannot be pickled.
-        Exception: Memory is exhausted, or, with `checks_images`, an image has invalid pixels.
-    """
-    image_errors: list[Exception] = []
 
-    def create_pickle(root: object) -> bytes:
-        pickler = _ResultPickler(stream := io.BytesIO(), protocol=5)
-        pickler.image_errors = image_errors if checks_images else None
-        pickler.dump(root)
-        return stream.getvalue()
-
-    try:
-        try:
-            return create_pickle(value)
-        except RecursionError:  # A parser can return a deeper tree than pickle can traverse.
-            return create_pickle(_InnermostFirst(value))
-    except Exception as error:
-        if image_errors or isinstance(error, MemoryError) or find_memory_phrase(str(error)):
-            raise
-        message = f"a result of the transform cannot be pickled ({describe_error(error)})"
-        raise ResultError(f"{message}. {_REMEDY}") from None
+def split_pickles(values: list[Any]) -> tuple[list[bytes], dict[int, Any]]:
+    """Return the `data` of each `PickledResult`, or a pickle of None, and the other values."""
+    pickles = [value.data if type(value) is PickledResult else _NONE for value in values]
+    if _NONE not in pickles:
+        return pickles, {}
+    return pickles, {i: values[i] for i, data in enumerate(pickles) if data is _NONE}
 
 
 def unpickle_result(data: bytes | memoryview) -> Any:
@@ -81,8 +110,12 @@ def unpickle_result(data: bytes | memoryview) -> Any:
     except MemoryError:
         raise
     except Exception as error:
-        message = f"the trainer cannot unpickle a result of the transform ({describe_error(error)})"
-        raise ResultError(f"{message}. {_REMEDY}") from None
+        raise create_unpickle_error(error) from None
+
+
+def create_unpickle_error(error: Exception) -> ResultError:
+    message = f"the trainer cannot unpickle a result of the transform ({describe_error(error)})"
+    return ResultError(f"{message}. {_REMEDY}")
 
 
 def load_result(value: Any) -> Any:
