@@ -129,11 +129,11 @@ class Client:
             with suppress(Exception):  # A key file is being replaced. The next retry reads it.
                 self._create_backends()
 
-    def request_retry_after(self, key: str) -> float | None:
+    def request_retry_after(self, backend: Backend, key: str) -> float | None:
         """Return the `Retry-After` of a HEAD request through urllib. obstore hides that header."""
         from exactstream.storage.query_backend import QueryBackend
 
-        url, backend, config = self._url, self.backend, dict(self._config)
+        url, config = self._url, dict(self._config)
         try:
             if isinstance(backend, S3Store) and self.s3_settings:
                 url = parse_url(sign(backend, "HEAD", key or "-", timedelta(minutes=5)))

@@ -484,7 +484,9 @@ class RemoteStore(RetryingStore):
         client, throttle = self._client, self._client.throttle
         throttle.wait_for_admission(self._closed, is_blocking=current_priority.get().is_blocking)
         if throttle.reserve_header_request(time.monotonic()):
-            read_header = partial(client.request_retry_after, self.url.key_prefix + name)
+            read_header = partial(
+                client.request_retry_after, self._backend, self.url.key_prefix + name
+            )
             if seconds := self._runner.run_request(read_header):
                 throttle.set_retry_after(seconds, time.monotonic())
                 raise TransientError(f"HTTP 429 or 503, with Retry-After: {seconds:g}")
