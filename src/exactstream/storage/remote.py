@@ -172,7 +172,9 @@ class RemoteStore(RetryingStore):
             start_key, key_prefix = self._get_key(prefix), self.url.key_prefix
             request = partial(list_key_prefix, self._backend, key_prefix, start_key)
             with suppress(Exception):  # For example, the reader lacks the permission to list.
-                return [key.removeprefix(key_prefix) for key in self._send_request(request, 0)]
+                return [
+                    key.removeprefix(key_prefix) for key in self._send_request(prefix, request, 0)
+                ]
         return []
 
     def is_empty(self) -> bool:
