@@ -20,6 +20,8 @@ from exactstream.validation import (
 )
 
 MAX_BATCH_SIZE = 1 << 20
+OVERLONG_ROW_POLICIES = ("split", "truncate", "reject")
+_TOKEN_FIELDS = {"token_ids", "input_ids", "labels", "loss_mask", "position_ids"}
 _MAX_INT32 = 2**31 - 1
 
 
@@ -141,15 +143,19 @@ BatchSizes = int | ElasticBatchSize | Mapping[int, int | ElasticBatchSize]
 class PackingOptions:
     """Packs the token IDs that the transform returns into sequences of `sequence_length`.
 
-    `separator_token_id` follows every row, unless it is None. With `split_documents=False`, a row
-    that does not fit in the rest of a sequence starts the next one, and padding fills that rest.
-    Only a row longer than `sequence_length` is then split.
+    `separator_token_id` follows every row, unless it is None. With `split_documents=False`, each
+    sequence gets whole rows that fill it as far as possible, and padding fills the rest.
 
     Attributes:
         sequence_length: The tokens of each sequence. It may change at a resume.
         separator_token_id: Usually the tokenizer's end-of-text token.
         padding_token_id: Fills the rest of an incomplete sequence.
         split_documents: Whether any row may continue in the next sequence.
+        overlong_rows: With `split_documents=False`, what happens to a row that exceeds
+            `sequence_length` with its separator. "split" continues it in later sequences,
+            "truncate" delivers its first `sequence_length` tokens, and "reject" makes it a bad row.
+        payload_fields: The keys of the transform's result that hold an array of any shape for the
+            whole row, such as its images. `overlong_rows` must then be "truncate" or "reject".
 
     Raises:
         ConfigurationError: A value has the wrong type or is out of range.
@@ -163,9 +169,33 @@ class PackingOptions:
     padding_token_id: int = 0
     _: KW_ONLY
     split_documents: bool = True
+    overlong_rows: Literal["split", "truncate", "reject"] = "split"
+    payload_fields: Sequence[str] = ()
 
     def __post_init__(self) -> None:
         check_type("split_documents", self.split_documents, bool)
+        if self.overlong_rows not in OVERLONG_ROW_POLICIES:
+            raise ConfigurationError(
+                f"overlong_rows must be one of {OVERLONG_ROW_POLICIES}, got {self.overlong_rows!r}"
+            )
+        if self.overlong_rows != "split" and self.split_documents:
+            raise ConfigurationError(
+                f"overlong_rows={self.overlong_rows!r} needs split_documents=False"
+            )
+        names = self.payload_fields
+        if not (isinstance(names, list | tuple) and all(isinstance(name, str) for name in names)):
+            raise ConfigurationError(
+                f"payload_fields must be a list of keys, such as ['pixel_values'], got {names!r}"
+            )
+        if token_fields := sorted(_TOKEN_FIELDS.intersection(names)):
+            raise ConfigurationError(
+                f"payload_fields cannot have the per-token keys {token_fields}"
+            )
+        if names and self.overlong_rows == "split":
+            raise ConfigurationError(
+                "payload_fields needs split_documents=False and overlong_rows='reject' or "
+                "'truncate', because a payload cannot be divided among sequences"
+            )
         check_integer("sequence_length", self.sequence_length, 1, _MAX_INT32)
         check_integer("padding_token_id", self.padding_token_id, -_MAX_INT32, _MAX_INT32)
         if self.separator_token_id is not None:

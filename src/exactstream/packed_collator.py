@@ -1,6 +1,6 @@
 """Turns packed sequences into the inputs of a causal language model."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from importlib import import_module
 from typing import Any, Literal
@@ -28,6 +28,8 @@ class PackedCollator:
       `loss_mask` field is 0, and the first token of each segment are no targets and give -100.
     - `position_ids`: each token's index in its segment.
     - Each other field of the transform except `attention_mask`, aligned with `input_ids`.
+    - Each of `PackingOptions.payload_fields` that some row has: the rows' arrays in the order of
+      `input_ids`, concatenated along their first axis. A scalar counts as one element.
     - With `shift_labels=True`, `cu_seqlens`: the offset of each segment in the flattened batch and
       then its size, as int32.
     - With `shift_labels=False`, the keyword arguments that make a Hugging Face model separate the
@@ -72,7 +74,8 @@ class PackedCollator:
         """Collate at least one sequence.
 
         Raises:
-            ConfigurationError: An item is no `PackedSequence`, or lacks another one's field.
+            ConfigurationError: An item is no `PackedSequence`, or lacks another one's field,
+                or the arrays of a payload field differ beyond their first axis.
         """
         _check_sequences(sequences)
         lengths = [len(sequence.token_ids) for sequence in sequences]
@@ -102,6 +105,7 @@ class PackedCollator:
             max_length = int(np.diff(offsets).max())
             # A model with a key-value cache ignores the boundaries in `position_ids`.
             scalars = {"max_length_q": max_length, "max_length_k": max_length, "use_cache": False}
+        arrays |= concatenate_payloads(sequences, arrays.keys() | scalars.keys())
         convert = import_module("torch").from_numpy if self.return_tensors == "pt" else np.asarray
         return {name: convert(array) for name, array in arrays.items()} | scalars
 
@@ -196,3 +200,26 @@ def _concatenate_fields(sequences: Sequence[PackedSequence]) -> dict[str, NDArra
         ]
         arrays[name] = np.concatenate(columns, dtype=choose_dtype(name, columns), casting="unsafe")
     return arrays
+
+
+def concatenate_payloads(
+    sequences: Sequence[PackedSequence], other_keys: Collection[str]
+) -> dict[str, NDArray[Any]]:
+    """Return the rows' payloads by field. None may have one of `other_keys`."""
+    columns: dict[str, list[NDArray[Any]]] = {}
+    for sequence in sequences:
+        for row_id, payload in zip(sequence.row_ids, sequence.payloads, strict=False):
+            for name, values in payload.items():
+                (column := columns.setdefault(name, [])).append(np.atleast_1d(values))
+                if column[-1].shape[1:] != column[0].shape[1:]:
+                    raise ConfigurationError(
+                        f"PackedCollator concatenates the payload field {name!r} along its first "
+                        f"axis, but row ID {row_id} has shape {values.shape} and another row "
+                        f"{column[0].shape}. Resize or flatten it in the transform"
+                    )
+    if names := sorted(columns.keys() & other_keys):
+        raise ConfigurationError(f"payload_fields has {names}, which the collator itself returns")
+    return {
+        name: np.concatenate(column, dtype=choose_dtype(name, column), casting="unsafe")
+        for name, column in sorted(columns.items())
+    }

@@ -117,7 +117,8 @@ def test_last_steps_after_a_takedown_do_not_blame_the_transform(job, cli):
     assert "takedown" in cli.get_error(*get_show_arguments(job, last_step), *get_data_options())
 
 
-def test_erased_row_in_the_place_of_padding_is_a_candidate(job, cli):
+def test_erased_row_in_the_place_of_padding_is_a_candidate(job, cli, monkeypatch):
+    monkeypatch.setattr(resume, "ORDER_VERSION", 4)
     index = job.index_locations["default"]
     arguments = {"transform": tokenize_row, "checkpoint_location": job.checkpoint_location}
     packing = PackingOptions(48, None, split_documents=False)
@@ -132,6 +133,25 @@ def test_erased_row_in_the_place_of_padding_is_a_candidate(job, cli):
             assert set(sequence.row_ids) <= set(item["candidate_row_ids"])
         else:
             assert item["packed_row_ids"] == sequence.row_ids
+
+
+@pytest.mark.parametrize("erased_step", range(3))
+def test_selections_that_depend_on_an_erased_row_have_candidates(job, cli, erased_step):
+    index = job.index_locations["default"]
+    arguments = {"transform": tokenize_row, "checkpoint_location": job.checkpoint_location}
+    packing = PackingOptions(48, None, split_documents=False)
+    with Loader(index, global_batch_size=2, split_count=2, packing=packing, **arguments) as loader:
+        steps = [batch.rows for batch in islice(loader, 4)]
+        save_progress(loader)
+    remove_copies(index, row_ids=steps[erased_step][0].row_ids[-1:])
+    shown = cli.get_json(*get_show_arguments(job, "0:4"), *get_data_options())
+    for step, (affected, other) in zip(shown, steps, strict=True):
+        first, second = step["items"]
+        assert second["packed_row_ids"] == other.row_ids
+        if step["step"] >= erased_step or "candidate_row_ids" in first:
+            assert set(affected.row_ids) <= set(first["candidate_row_ids"])
+        else:
+            assert first["packed_row_ids"] == affected.row_ids
 
 
 def test_skipped_step_that_had_no_rows(job, cli):

@@ -83,8 +83,13 @@ def test_each_token_is_delivered_once_with_its_fields(tmp_path, split_documents)
         for epoch in range(2)
         for row_id in set(range(count)) - bad_ids
     }
-    minimum_count = sum(-(-len(list_expected_tokens(key[2])) // SEQUENCE_LENGTH) for key in rows)
-    assert (sum(map(len, rows.values())) > minimum_count) == split_documents
+    counts = [(len(list_expected_tokens(key[2])), len(parts)) for key, parts in rows.items()]
+    assert (
+        any(count > 1 for length, count in counts if length <= SEQUENCE_LENGTH) == split_documents
+    )
+    assert split_documents or all(
+        count <= -(-length // SEQUENCE_LENGTH) + 1 for length, count in counts
+    )
 
 
 def test_a_resume_keeps_the_fields_and_refuses_other_packing(tmp_path):

@@ -11,7 +11,12 @@ from msgspec.structs import replace
 
 from exactstream.order.resume import create_initial_state, create_resumed_state
 from exactstream.order.state import Exclusions, JobSettings, PackingSettings, SourceSettings
-from tests.support.job_changes import draw_item_format, draw_row_changes, draw_schedules
+from tests.support.job_changes import (
+    draw_item_format,
+    draw_row_changes,
+    draw_schedules,
+    draw_whole_rows,
+)
 from tests.support.memory_job import MemoryJob, list_items
 from tests.support.row_variants import FixedLength
 from tests.support.sequential_model import MODELS, ModelSource, get_batch_size
@@ -19,17 +24,21 @@ from tests.support.sequential_model import MODELS, ModelSource, get_batch_size
 MAX_BATCH_SIZE = 20
 
 
-def create_lengths(generator, row_count, is_packed, min_good_count):
+def create_lengths(generator, row_count, is_packed, min_good_count, scale=1):
     bad_fraction = generator.choice([0, 0.02, 0.2, 0.6, 0.95])
     first_clustered_id = generator.randrange(row_count)
     cluster = range(first_clustered_id, first_clustered_id + generator.choice([0, 10, 90]))
     choices = [0, 1, 1, 2, 3, 5, 8, generator.choice([2, 90])] if is_packed else [1]
+    if scale > 1:
+        choices = range(
+            *generator.choice([(1, 12), (1, 6 * scale), (3 * scale, 4 * scale), (0, 600)])
+        )
     lengths = [
         None if p in cluster or generator.random() < bad_fraction else generator.choice(choices)
         for p in range(row_count)
     ]
     for position in generator.sample(range(row_count), min_good_count):
-        lengths[position] = FixedLength(8 if is_packed else 1)
+        lengths[position] = FixedLength(8 * scale if is_packed else 1)
     return lengths
 
 
@@ -42,12 +51,16 @@ class Scenario:
         min_good_count = MAX_BATCH_SIZE if drop_last else 1
         names = ["a", "b", "c", "d"][: generator.randint(1, 4)] if is_mixture else ["default"]
         self.lengths, sources, bad_fraction = {}, {}, 0
+        selects_rows = is_packed and order_version >= 5
+        # Only sequences of 128 tokens have a tolerance, and only long splits fill a window.
+        self.scale = scale = 40 if selects_rows and seed % 12 == 0 else 1
         for name in names:
             row_count = min_good_count + generator.randrange(
                 generator.choice([10, 400]) // len(names)
             )
             epochs = [
-                create_lengths(generator, row_count, is_packed, min_good_count) for _ in "123"
+                create_lengths(generator, row_count, is_packed, min_good_count, scale)
+                for _ in "123"
             ]
             self.lengths[name] = epochs
             bad_fraction = max(bad_fraction, *((e.count(None) + 1) / row_count for e in epochs))
@@ -58,8 +71,11 @@ class Scenario:
             (n, int(s.epoch_count)) for n, s in sources.items() if s.epoch_count % 1
         }
         bad_fraction = min(1, bad_fraction + 0.25) if has_row_changes else bad_fraction
-        split_count = generator.randint(1, 24)
-        packing = PackingSettings(generator.randint(1, 8), None) if is_packed else None
+        split_count = generator.randint(1, generator.choice([2, 6, 24]) if selects_rows else 24)
+        packing = PackingSettings(generator.randint(1, 8) * scale, None) if is_packed else None
+        if selects_rows:
+            packing = draw_whole_rows(generator, packing)
+            bad_fraction = 1 if packing.overlong_rows == "reject" else bad_fraction
         self.model = MODELS[order_version](
             sources, split_count, packing and packing.sequence_length
         )
@@ -99,7 +115,7 @@ class Scenario:
             )
         if self.has_row_changes:
             settings = draw_row_changes(self.generator, settings, self.exclusion_levels)
-        return draw_item_format(self.generator, settings, 8)
+        return draw_item_format(self.generator, settings, 8, self.scale)
 
     def get_lengths(self, name, epoch):
         source = self.model.sources[name]
@@ -135,6 +151,8 @@ class Scenario:
         dropped = [self.model.take_item() for _ in range((available_count - item_count) * is_last)]
         self.consumed_items += items + dropped
         self.padded_items += [i for i in items + dropped if len(i.tokens) < self.model.item_length]
+        if self.order_version >= 5:
+            self.check_whole_rows(settings.packing, items)
         divides = item_count % world_size == self.model.split_count % world_size == 0
         if divides and self.order_version > 1:
             assert {len(step.items) for step in steps} == {item_count // world_size}
@@ -149,6 +167,17 @@ class Scenario:
         if is_last:
             self.model.finish_epoch()
             self.epoch = 0 if settings.is_mixture else self.model.sources["default"].epoch
+
+    def check_whole_rows(self, packing, items):
+        """Only a row with more tokens left than a sequence holds continues in another."""
+        for item in items if packing else ():
+            lengths, first_offsets = (
+                self.get_lengths(item.source, item.epoch),
+                dict(item.tokens[::-1]),
+            )
+            for position, count in Counter(position for position, _ in item.tokens).items():
+                rest = lengths[position] - first_offsets[position]
+                assert count == rest or rest > packing.sequence_length == len(item.tokens)
 
     def run_job(self):
         self.step = self.epoch = 0
@@ -227,14 +256,25 @@ class Scenario:
 @pytest.mark.parametrize("first_seed", range(0, 300, 50))
 @pytest.mark.parametrize("is_mixture", [False, True], ids=["single", "mixed"])
 @pytest.mark.parametrize("is_packed", [False, True], ids=["rows", "packed"])
-@pytest.mark.parametrize("order_version", MODELS)
+@pytest.mark.parametrize("order_version", range(1, 5))
 def test_steps_equal_the_model(order_version, is_packed, is_mixture, first_seed):
     for seed in range(first_seed, first_seed + 50):
         print("seed", seed)
         scenario = Scenario(seed, is_packed, is_mixture, order_version)
         scenario.run_job()
-        scenario.check_coverage()
-        scenario.check_padding()
+        packing = scenario.settings.packing
+        if packing and packing.overlong_rows != "split":
+            scenario.check_skipped_rows()
+        else:
+            scenario.check_coverage()
+        if not packing or packing.split_documents:
+            scenario.check_padding()
+
+
+@pytest.mark.parametrize("is_mixture", [False, True], ids=["single", "mixed"])
+def test_selected_rows_equal_the_model(is_mixture):
+    """Order version 5 differs from 4 only with `split_documents=False`."""
+    test_steps_equal_the_model(5, True, is_mixture, 0)
 
 
 @pytest.mark.parametrize("is_mixture", [False, True], ids=["single", "mixed"])

@@ -58,6 +58,8 @@ def check_manifest(state, model):
             (expected.epoch, expected.splits, expected.token_offsets),
             "promises 2 and 4: a manifest's (epoch, unconsumed positions, token offsets)",
         )
+        masks = cursors.list_columns()[-1]
+        check_equal(masks, expected.list_delivered_masks(), "promise 2: rows ahead of the cursors")
         expected_count = [epoch for epoch, _ in expected.list_passed_rows("bad")].count(
             source.epoch
         )

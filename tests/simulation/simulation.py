@@ -15,6 +15,7 @@ _MAX_LAUNCH_COUNT = 5
 _HANG_SECONDS = 1000  # Longer than any chain of faults and timeouts.
 FIRST_VERSION_4_SEED = 1_000_000_000  # Smaller seeds keep their schedules.
 FIRST_LATER_REQUEST_SEED = 2_000_000_000  # See `SimulatedStore._perform_operation`.
+FIRST_VERSION_5_SEED = 3_000_000_000  # Each of these jobs packs whole rows.
 
 
 class Simulation:
@@ -34,6 +35,7 @@ class Simulation:
         self.launches = []
         self.addresses = {}
         order_versions = (4,) if seed >= FIRST_VERSION_4_SEED else self.order_versions
+        order_versions = (5,) if seed >= FIRST_VERSION_5_SEED else order_versions
         self.workload = Workload(self.random, order_versions)
         self.monitor = Monitor(self)
         self.faults = FaultInjector(self)

@@ -15,7 +15,12 @@ from exactstream.order.state import (
     PackingSettings,
     SourceSettings,
 )
-from tests.support.job_changes import draw_item_format, draw_row_changes, draw_schedules
+from tests.support.job_changes import (
+    draw_item_format,
+    draw_row_changes,
+    draw_schedules,
+    draw_whole_rows,
+)
 from tests.support.row_variants import FixedLength, RowVariant
 from tests.support.sequential_model import MODELS, ModelSource
 
@@ -47,6 +52,7 @@ class Workload:
         self._random = random
         self.order_version = random.choice(order_versions)
         is_mixture, is_packed = random.random() < mixture_share, random.random() < 0.35
+        is_packed |= self.order_version == 5  # Nothing else differs from version 4.
         names = ["a", "b", "c"][: random.randint(2, 3)] if is_mixture else ["default"]
         packing = (
             PackingSettings(random.randint(2, _MAX_SEQUENCE_LENGTH), None) if is_packed else None
@@ -54,6 +60,8 @@ class Workload:
         split_count = random.randint(1, 8)
         if packing and self.order_version > 1 and (split_count + packing.sequence_length) % 2 == 0:
             packing = replace(packing, split_documents=False)
+        if self.order_version == 5:
+            packing, split_count = draw_whole_rows(random, packing), min(split_count, 4)
         self._settings = JobSettings(
             sources=(),
             global_batch_size=1,
@@ -76,11 +84,14 @@ class Workload:
             sources[name] = ModelSource(self.lengths[name].__getitem__, 1, epoch_count, ends_job)
         self._row_random, self._exclusion_levels = Random(repr(self.lengths)), {}
         self._has_row_changes = not self._settings.drop_last and self._row_random.random() < 0.4
-        for epochs in self.lengths.values() if self._has_row_changes else ():
+        rejects_rows = packing and packing.overlong_rows == "reject"
+        for epochs in self.lengths.values() if self._has_row_changes or rejects_rows else ():
             position = epochs[0].index(length := max(filter(None, epochs[0])))
             for lengths in epochs:
                 lengths[position] = FixedLength(length)
             self._settings = replace(self._settings, max_bad_row_fraction=0.5)
+        if rejects_rows:
+            self._settings = replace(self._settings, max_bad_row_fraction=1)
         self.model = MODELS[self.order_version](
             sources, split_count, packing and packing.sequence_length
         )

@@ -23,10 +23,16 @@ def draw_schedules(generator, settings, steps, max_batch_size, order_version):
     return replace(settings, sources=sources, batch_size_changes=changes)
 
 
-def draw_item_format(generator, settings, max_sequence_length):
+def draw_whole_rows(generator, packing):
+    """Keep rows whole, and draw what happens to the overlong ones."""
+    overlong_rows = generator.choice(["split", "split", "split", "truncate", "reject"])
+    return replace(packing, split_documents=False, overlong_rows=overlong_rows)
+
+
+def draw_item_format(generator, settings, max_sequence_length, scale=1):
     """Sometimes replace `sequence_length`."""
     if settings.packing and generator.random() < 0.25:
-        sequence_length = generator.randint(1, max_sequence_length)
+        sequence_length = generator.randint(1, max_sequence_length) * scale
         return replace(settings, packing=replace(settings.packing, sequence_length=sequence_length))
     return settings
 

@@ -20,6 +20,40 @@ class RowPart(int):
         return part
 
 
+class DeliveredRow(int):
+    """A position that was delivered while an earlier one of its split was not."""
+
+
+def select_rows(lengths, capacity, is_complete=False, started=()):
+    """Return one sequence's token counts by index, and how many `lengths` decide them, or None.
+
+    The rows `started` can only be the first of a sequence.
+    """
+    rows = [index for index, length in enumerate(lengths) if length]
+    selected = {}
+    for index in rows:
+        space = capacity - sum(selected.values())
+        if selected and (index in started or space < lengths[index] <= capacity):
+            break
+        selected[index] = min(space, lengths[index])
+        if lengths[index] >= space:
+            return selected, index + 1
+    else:
+        return (selected, len(lengths)) if is_complete and selected else None
+    first = max(rows[0] + 1, index - 16)
+    required = tuple(i for i in selected if i < first)
+    subsets = {sum(lengths[i] for i in required): required}  # The first one found for each total.
+    for stop in range(first, first + 64):
+        is_full = stop >= index and capacity - max(subsets) <= capacity // 128
+        if is_full or stop == first + 63 or (is_complete and stop == len(lengths)):
+            return {i: lengths[i] for i in subsets[max(subsets)]}, max(stop, index + 1)
+        if stop == len(lengths):
+            return None
+        for total, subset in list(subsets.items()):
+            if stop not in started and total + lengths[stop] <= capacity:
+                subsets.setdefault(total + lengths[stop], (*subset, stop))
+
+
 def divide_total(total, rates):
     parts = [total * rate // sum(rates) for rate in rates]
     return [part + (index < total - sum(parts)) for index, part in enumerate(parts)]
@@ -41,6 +75,8 @@ class ModelSource:
     variant: RowVariant = field(default_factory=RowVariant)
     is_packed: bool = False
     splits_rows: bool = True
+    selects_rows: bool = False  # Order version 5 fills a sequence with whole rows out of order.
+    max_length: int | None = None  # With `overlong_rows="truncate"`.
     started_rows: dict = field(
         default_factory=dict
     )  # The identities that they were delivered with.
@@ -56,6 +92,8 @@ class ModelSource:
     def set_variant(self, variant):
         self.variant = variant
         self.whole_lengths = variant.vary_lengths(self.get_lengths(self.epoch), self.is_packed)
+        if limit := self.max_length:
+            self.whole_lengths = [n and type(n)(min(n, limit)) for n in self.whole_lengths]
         self.lengths = list(self.whole_lengths)
         for (epoch, position), (identity, offsets) in self.withheld.items():
             if epoch == self.epoch and (length := self.lengths[position]):
@@ -63,6 +101,8 @@ class ModelSource:
                 self.lengths[position] = (is_same and length - len(offsets)) or EXCLUDED
 
     def withhold_tokens(self, epoch, position, identity, offsets):
+        if self.max_length:  # A truncated row is skipped as a whole.
+            identity = (identity[0], len(offsets))
         versions = dict(self.skipped_offsets.get((epoch, position), {}))
         versions[identity] = offsets = offsets | versions.get(identity, set())
         start = self.list_first_offsets().get(position, 0) if epoch == self.epoch else 0
@@ -80,11 +120,19 @@ class ModelSource:
             offset += withheld_offset <= offset
         return offset
 
+    def list_delivered_masks(self):
+        return [
+            sum(1 << index for index, p in enumerate(split) if isinstance(p, DeliveredRow))
+            for split in self.splits
+        ]
+
     def list_first_offsets(self):
         """Return the first undelivered token of each remaining position."""
         starts = {}
         for split, token_offset in zip(self.splits, self.token_offsets, strict=True):
             for index, position in enumerate(split):
+                if isinstance(position, DeliveredRow):
+                    continue
                 start = self.get_offsets(position).start + (0 if index else token_offset)
                 starts[int(position)] = min(start, starts.get(position, start))
         return starts
@@ -110,7 +158,7 @@ class ModelSource:
         return self.get_identity(position) == (int, 0) and not self.is_dropped(position)
 
     def pass_rows(self, positions):
-        for position in set(positions):
+        for position in {p for p in positions if not isinstance(p, DeliveredRow)}:
             if self.lengths[position] is None:
                 self.passed_rows += ((self.epoch, int(position), "bad"),)
             elif self.lengths[position] is FILTERED:
@@ -150,6 +198,8 @@ class ModelSource:
         return sorted(row[:2] for row in self.passed_rows if row[2] in kinds)
 
     def get_offsets(self, position):
+        if isinstance(position, DeliveredRow):
+            return range(0)
         if isinstance(position, RowPart):
             return position.offsets[
                 : None if position.identity == self.get_identity(position) else 0
@@ -187,8 +237,42 @@ class ModelSource:
         padding = sum(padding for _, padding, _ in self.iterate_breaks(split_id, item_length))
         return -(-(self.count_tokens(split_id) + padding) // item_length)
 
+    def select_item(self, split_id, item_length):
+        """Return each row's remaining offsets, the next item's counts and its prefix length."""
+        split = self.splits[split_id]
+        rests = list(map(self.get_offsets, split))
+        rests[:1] = [offsets[self.get_token_offset(split_id) :] for offsets in rests[:1]]
+        counts, stop = select_rows(list(map(len, rests)), item_length) or (None, 0)
+        delivered_stops = (i + 1 for i, p in enumerate(split) if isinstance(p, DeliveredRow))
+        return rests, counts, max([stop, *delivered_stops])
+
+    def take_selected_rows(self, split_id, item_length):
+        split, (rests, counts, _) = self.splits[split_id], self.select_item(split_id, item_length)
+        tokens = tuple((int(split[i]), n) for i, count in counts.items() for n in rests[i][:count])
+        self.token_offsets[split_id] = 0
+        for index, count in counts.items():
+            position, rests[index] = int(split[index]), rests[index][count:]
+            if rests[index]:
+                self.token_offsets[split_id] = rests[index].start
+                self.started_rows = self.started_rows | {position: self.get_identity(position)}
+            else:
+                split[index] = DeliveredRow(position)
+        stop = max(
+            [max(counts) + 1, *(i + 1 for i, p in enumerate(split) if type(p) is DeliveredRow)]
+        )
+        cursor = next((index for index in range(stop) if rests[index]), stop)
+        self.pass_rows(split[:cursor])
+        del split[:cursor]
+        return tokens
+
     def take_item(self, split_id, item_length):
+        if self.selects_rows and not self.was_in_tail:
+            return self.take_selected_rows(split_id, item_length)
         index, padding = self.find_first_break(split_id, item_length)
+        if self.selects_rows:  # Its tail has fixed the items. The later empty rows stay.
+            return self.take_tokens(
+                split_id, min(item_length - padding, self.count_tokens(split_id))
+            )
         split = self.splits[split_id]
         remaining_count = len(split) - index
         tokens = self.take_tokens(split_id, item_length - padding)
@@ -199,6 +283,12 @@ class ModelSource:
 
     def find_prefix_length(self, split_id, token_count, has_lookahead=False):
         """Return how many positions hold the next `token_count` tokens; None if they all do not."""
+        if self.selects_rows and not self.was_in_tail:
+            rests, counts, stop = self.select_item(split_id, token_count)
+            if not (counts and has_lookahead):
+                return counts and stop
+            further = (i + 1 for i, offsets in enumerate(rests) if len(offsets) > counts.get(i, 0))
+            return next((max(stop, further_stop) for further_stop in further), None)
         if index := self.find_first_break(split_id, token_count)[0]:
             return index + 1
         token_count += self.get_token_offset(split_id) + has_lookahead
@@ -271,6 +361,9 @@ class ModelSource:
             return
         self.splits = [[] for _ in self.splits]
         self.token_offsets = [0] * len(self.splits)
+        if self.selects_rows:
+            self.distribute_selected_rows(rests, item_length, split_ids)
+            return
         split, space, empty_rows = None, 0, []
         for position, offsets in rests.items():
             identity = self.get_identity(position)
@@ -282,4 +375,26 @@ class ModelSource:
                 split += [*empty_rows, RowPart(position, offsets[:space], identity)]
                 split[-1].starts_sequence = space == item_length
                 offsets, space, empty_rows = offsets[space:], max(0, space - len(offsets)), []
+        split += empty_rows
+
+    def distribute_selected_rows(self, rests, item_length, split_ids):
+        rows, empty_rows = [], []  # Each row has the empty rows that precede it.
+        for position, offsets in rests.items():
+            if offsets:
+                rows.append([position, offsets, empty_rows])
+                empty_rows = []
+            else:
+                empty_rows.append(RowPart(position, offsets, self.get_identity(position)))
+        while any(lengths := [len(offsets) for _, offsets, _ in rows]):
+            started = {index for index, (_, offsets, _) in enumerate(rows) if offsets.start}
+            counts, _ = select_rows(lengths, item_length, True, started)
+            split = self.splits[next(split_ids)]
+            for index, count in counts.items():
+                position, offsets, preceding = rows[index]
+                split += [
+                    *preceding,
+                    RowPart(position, offsets[:count], self.get_identity(position)),
+                ]
+                split[-1].starts_sequence = index == min(counts)
+                rows[index] = [position, offsets[count:], []]
         split += empty_rows

@@ -25,14 +25,17 @@ class RowVariant(NamedTuple):
     columns: tuple | None = None
     has_filter: bool = False
     exclusion_level: int = 0  # Each level excludes the rows of the lower ones too.
+    max_length: int | None = None  # With `overlong_rows="reject"`, a longer row is bad.
 
     def apply_settings(self, settings, name):
         """Return the variant of source `name`, whose `exclusion_key` is a level."""
+        is_limited = settings.packing and settings.packing.overlong_rows == "reject"
+        max_length = settings.packing.sequence_length if is_limited else None
         for source in settings.sources:
             if source.name == name:
                 fields = (source.columns, source.has_filter, int(source.exclusion_key or 0))
-                return RowVariant(settings.transform_version, *fields)
-        return self._replace(transform_version=settings.transform_version)
+                return RowVariant(settings.transform_version, *fields, max_length)
+        return self._replace(transform_version=settings.transform_version, max_length=max_length)
 
     def is_excluded(self, position):
         """Level 1 excludes scattered rows, and each further level also a run of them."""
@@ -58,4 +61,9 @@ class RowVariant(NamedTuple):
     def vary_lengths(self, lengths, is_packed):
         if self == RowVariant():
             return lengths
-        return [self.vary_length(*entry, is_packed) for entry in enumerate(lengths)]
+        lengths = [self.vary_length(*entry, is_packed) for entry in enumerate(lengths)]
+        if self.max_length is None:
+            return lengths
+        return [
+            n if type(n) is FixedLength or (n or 0) <= self.max_length else None for n in lengths
+        ]

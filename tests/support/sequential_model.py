@@ -1,6 +1,6 @@
 """The specification of the row order, one slot at a time and without workers.
 
-It shares only the hash function with the package. `SequentialModel` is order version 4.
+It shares only the hash function with the package. `SequentialModel` is order version 5.
 """
 
 import copy
@@ -102,6 +102,11 @@ class BaseModel:
         sequence_length = settings.packing and settings.packing.sequence_length
         for source in self.sources.values():
             source.splits_rows = not settings.packing or settings.packing.split_documents
+            source.selects_rows = self.order_version >= 5 and not source.splits_rows
+            if settings.packing and settings.packing.overlong_rows == "truncate":
+                source.is_in_tail &= source.max_length == sequence_length or not source.has_tokens()
+                source.max_length = sequence_length
+                source.set_variant(source.variant)
         has_changed = sequence_length != self.sequence_length
         self.sequence_length = sequence_length
         return has_changed
@@ -198,7 +203,7 @@ class SequentialModel(BaseModel):
     period = 1
     settings = None
     weight_changes = ()  # (item, step) of each change that is still to come.
-    order_version = 4
+    order_version = 5
     mix_first_item = 0
     choose_stride = None  # With an `ElasticBatchSize`, it maps the period to the columns' stride.
     share_errors = {}  # noqa: RUF012  # By source name, its share of the items less its own.
@@ -426,6 +431,10 @@ class SequentialModel(BaseModel):
         source.is_remixed = False
 
 
+class SequentialModelV4(SequentialModel):
+    order_version = 4
+
+
 class SequentialModelV3(SequentialModel):
     order_version = 3
 
@@ -515,7 +524,13 @@ class SequentialModelV1(BaseModel):
         return sorted((split_id, name) for split_id, name in names.items() if name is not None)
 
 
-MODELS = {1: SequentialModelV1, 2: SequentialModelV2, 3: SequentialModelV3, 4: SequentialModel}
+MODELS = {
+    1: SequentialModelV1,
+    2: SequentialModelV2,
+    3: SequentialModelV3,
+    4: SequentialModelV4,
+    5: SequentialModel,
+}
 
 
 def divide_step(items, owners, world_size):

@@ -132,8 +132,20 @@ class _EscapingFormatter(logging.Formatter):
         return "\n".join(map(escape_text, super().format(record).split("\n")))
 
 
+def _create_packing_options(arguments: argparse.Namespace) -> PackingOptions | None:
+    if not arguments.sequence_length:
+        if arguments.whole_documents:
+            raise ConfigurationError("--whole-documents needs --sequence-length")
+        return None
+    return PackingOptions(
+        arguments.sequence_length,
+        arguments.separator_token_id,
+        split_documents=not arguments.whole_documents,
+        overlong_rows=arguments.whole_documents or "split",
+    )
+
+
 def _create_loader(arguments: argparse.Namespace) -> "exactstream.Loader":
-    length = arguments.sequence_length
     # The package imports Loader on first use, so `run`, which shares this module, never does.
     return exactstream.Loader(
         create_sources(arguments),
@@ -153,7 +165,7 @@ def _create_loader(arguments: argparse.Namespace) -> "exactstream.Loader":
         bad_row_errors=list_bad_row_errors(arguments),
         read_only=arguments.read_only,
         supersede=arguments.supersede,
-        packing=PackingOptions(length, arguments.separator_token_id) if length else None,
+        packing=_create_packing_options(arguments),
         balance=create_balance_options(arguments),
         elastic=arguments.elastic,
         options=create_loader_options(arguments),
@@ -171,6 +183,7 @@ def _create_logged_settings(arguments: argparse.Namespace) -> LoggedSettings:
         drop_last=arguments.drop_last,
         sequence_length=arguments.sequence_length,
         separator_token_id=arguments.separator_token_id,
+        overlong_rows=arguments.whole_documents,
         transform=arguments.transform,
         transform_is_batched=arguments.transform_batch_size is not None,
         balance=create_balance_settings(create_balance_options(arguments)),

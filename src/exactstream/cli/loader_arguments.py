@@ -16,7 +16,13 @@ from exactstream.cli.arguments import (
 from exactstream.cli.balance_arguments import add_balance_arguments
 from exactstream.cli.source_arguments import add_source_arguments
 from exactstream.importing import import_error_types
-from exactstream.options import LoaderOptions, PrefetchOptions, TimeoutOptions, TransformOptions
+from exactstream.options import (
+    OVERLONG_ROW_POLICIES,
+    LoaderOptions,
+    PrefetchOptions,
+    TimeoutOptions,
+    TransformOptions,
+)
 from exactstream.storage import StorageOptions
 from exactstream.transform.failures import describe_error_types
 
@@ -101,6 +107,13 @@ def _add_packing_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("packing").add_argument
     add("--sequence-length", type=parse_count, metavar="COUNT", help="pack tokens into sequences")
     add("--separator-token-id", type=int, metavar="ID", help="the token after each row")
+    add(
+        "--whole-documents",
+        nargs="?",
+        const="split",
+        choices=OVERLONG_ROW_POLICIES,
+        help="pass split_documents=False, with this value of overlong_rows (default: split)",
+    )
 
 
 def create_loader_options(arguments: argparse.Namespace) -> LoaderOptions:

@@ -33,7 +33,8 @@ from exactstream.errors import ConfigurationError
 from exactstream.formats import ReadOptions
 from exactstream.importing import import_optional_transform, import_transform
 from exactstream.index import Index, open_index
-from exactstream.options import PackingOptions, Source, TransformOptions
+from exactstream.options import Source, TransformOptions
+from exactstream.order.state import PackingSettings
 from exactstream.replay import ReplayedStep, StepReplayer
 from exactstream.replay.items import RankAssignment
 from exactstream.runtime.balance import describe_balance
@@ -118,7 +119,7 @@ def _list_filters(arguments: argparse.Namespace) -> dict[str, str]:
 def _create_pool(
     arguments: argparse.Namespace,
     resources: ExitStack,
-    is_packed: bool,
+    packing: PackingSettings | None,
     filtered_names: frozenset[str],
 ) -> TransformPool | None:
     """`filtered_names` are the sources that have a filter in the steps to replay."""
@@ -136,7 +137,6 @@ def _create_pool(
         )
         for name in filtered_names.union(transforms)
     }
-    packing = PackingOptions(1, None) if is_packed else None  # The caller ignores its values.
     options = TransformOptions(
         batch_size=arguments.transform_batch_size, with_context=arguments.transform_with_context
     )
@@ -158,7 +158,7 @@ def _show_row_or_file(
         print_result(arguments, inspect_file(index, arguments.file), print_file)
         return
     context = create_row_context(arguments.seed, source, arguments.epoch, arguments.row)
-    pool = _create_pool(arguments, resources, False, frozenset(_list_filters(arguments)))
+    pool = _create_pool(arguments, resources, None, frozenset(_list_filters(arguments)))
     print_result(
         arguments, inspect_row(index, context, pool, list_bad_row_errors(arguments)), print_row
     )
@@ -205,9 +205,7 @@ def _replay_steps(
         sources, pool = [source for source in job.sources if source.name in locations], None
         indexes = {s.name: open_source(s.name, s.columns, *s.selection_key) for s in sources}
         if arguments.read_data:
-            pool = create_pool(
-                bool(job.packing), frozenset(s.name for s in sources if s.has_filter)
-            )
+            pool = create_pool(job.packing, frozenset(s.name for s in sources if s.has_filter))
             names = (
                 set() if arguments.transform else indexes.keys() - dict(arguments.source_transform)
             )

@@ -163,9 +163,5 @@ def merge_state(
 
 
 def _merge_cursors(rank_cursors: Sequence[SourceCursors], split_count: int) -> SourceCursors:
-    checksums = merge_by_owner([c.list_token_checksums() for c in rank_cursors], split_count)
-    return SourceCursors(
-        merge_by_owner([owned.cursors for owned in rank_cursors], split_count),
-        merge_by_owner([owned.token_offsets for owned in rank_cursors], split_count),
-        checksums if any(checksums) else [],
-    )
+    columns = zip(*(owned.list_columns() for owned in rank_cursors), strict=True)
+    return SourceCursors.from_columns([merge_by_owner(ranks, split_count) for ranks in columns])

@@ -11,7 +11,12 @@ from numpy.typing import NDArray
 
 from exactstream.order.packing import PackedSequence
 from exactstream.order.token_fields import IGNORED_LABEL
-from exactstream.packed_collator import compute_positions, concatenate_sequences, get_next_label
+from exactstream.packed_collator import (
+    compute_positions,
+    concatenate_payloads,
+    concatenate_sequences,
+    get_next_label,
+)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -91,4 +96,5 @@ def collate_samples(
         is_start = is_document_start if options.reset_attention_mask else is_sequence_start
         first_keys = (indices - compute_positions(is_start))[:, None, :, None]
         arrays["attention_mask"] = (indices < first_keys) | (indices > indices[:, None])
+    arrays |= concatenate_payloads(sequences, arrays.keys())
     return {name: torch.from_numpy(array) for name, array in arrays.items()}

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from exactstream.order.events import SplitSummary
 from exactstream.order.packing import PackedSequences
-from exactstream.order.queues import BAD_ROW_COUNT, CURSOR, QueueTable
+from exactstream.order.queues import BAD_ROW_COUNT, CURSOR, CURSOR_RECORD, TOKEN_OFFSET, QueueTable
 from exactstream.order.ragged import (
     EMPTY_INTEGERS,
     RaggedQueues,
@@ -144,7 +144,7 @@ class ResultBuffer:
                 item_indices = item_indices[_is_listed(records[passed, STATUS])]
                 bad_rows = list(zip(item_indices.tolist(), self._pop_bad_rows(passed), strict=True))
                 bad_rows.sort(key=lambda entry: entry[0])
-        self._queues.cursors.view("V32").put(queue_ids, cursors.view("V32"))
+        self._queues.cursors.view(CURSOR_RECORD).put(queue_ids, cursors.view(CURSOR_RECORD))
         self._unit_counts -= unit_offsets[new_starts] - unit_offsets[old_starts]
         self._table.remove_first_records(slice(None), new_starts - old_starts)
         self._compact_rows()
@@ -182,7 +182,7 @@ class ResultBuffer:
         next item and that many further units are treated like such a sequence.
         """
         lengths, table = self._merge_rows()[:, LENGTH], self._table
-        cursors, token_offsets, _, bad_counts = self._queues.cursors[queue_ids].T
+        cursors, token_offsets, *_, bad_counts = self._queues.cursors[queue_ids].T
         starts, counts = table.starts[queue_ids], table.counts[queue_ids]
         unit_offsets, bad_offsets = compute_offsets(lengths), self._count_bad_records()
         unit_counts = self.count_units()[queue_ids]
@@ -191,7 +191,7 @@ class ResultBuffer:
             unit_counts >= required_counts,
             self._is_packed | (lookahead_counts > 0),
         )
-        stops = unit_offsets.searchsorted(unit_offsets[starts] + token_offsets + required_counts)
+        stops = self._find_item_stops(queue_ids, unit_offsets, lookahead_counts)
         fixed_counts = np.where(has_item, stops - starts - ~is_packed, counts)
         fields = [
             cursors + fixed_counts,
@@ -206,8 +206,16 @@ class ResultBuffer:
             columns += self._describe_rows(queue_ids)
         return list(map(SplitSummary, *columns))
 
-    def _describe_rows(self, queue_ids: IntArray) -> list[list[list[int]]]:
-        """Return each queue's `SplitSummary.row_lengths`, and when packing also its `checksums`."""
+    def _find_item_stops(
+        self, queue_ids: IntArray, unit_offsets: IntArray, lookahead_counts: IntArray
+    ) -> IntArray:
+        """Return the record after those that each queue's next item and lookahead need."""
+        starts = unit_offsets[self._table.starts[queue_ids]]
+        starts += self._queues.cursors[queue_ids, TOKEN_OFFSET]
+        return unit_offsets.searchsorted(starts + self.item_length + lookahead_counts)
+
+    def _describe_rows(self, queue_ids: IntArray) -> list[list[Any]]:
+        """Return each queue's `SplitSummary.row_lengths`, and when packing the later fields."""
         return [self._group_by_queue(self._table.records[:, LENGTH], queue_ids)]
 
     def _group_by_queue(self, values: IntArray, queue_ids: IntArray) -> list[list[int]]:
@@ -225,6 +233,12 @@ class ResultBuffer:
         if len(excluded) or len(filtered):
             outcomes[excluded], outcomes[filtered] = (0, EXCLUDED), (0, FILTERED)
             self._estimator.has_filtered_rows |= len(filtered) > 0
+        if self._is_packed:
+            indices = self.get_stop_indices()[results.queue_ids]
+            offsets = self._queues.find_delivered_rows(results.queue_ids, indices, results.counts)
+            for status in records[offsets, STATUS].tolist():
+                self._bad_rows.pop(status, None)
+            outcomes[offsets] = 0, EXCLUDED
         if self.withheld_rows:
             sources = self._list_sources(results)
             is_withheld = self.withheld_rows.contains_rows(sources, results.row_ids)

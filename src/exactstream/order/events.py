@@ -61,6 +61,7 @@ class SplitSummary(Struct, frozen=True, array_like=True):
     row_lengths: list[int] = []
     # With `row_lengths` when packing: the token checksum of the cursor, then that of each row.
     checksums: list[int] = []
+    delivered_mask: int = 0  # With `row_lengths` when packing.
 
 
 class SummaryReport(Message, frozen=True):

@@ -22,8 +22,10 @@ def check_state(state: JobState) -> None:
         is_complete = len(table) == len(cursors.cursors) == state.split_count
         if not (is_complete and is_partition(parts, source.stop_position)):
             raise CheckpointError(f"the splits of source {name!r} do not partition its positions")
+        masks = cursors.list_columns()[-1]
         for split_id in compress(split_ids, cursors.cursors):
-            if not 0 <= (cursor := cursors.cursors[split_id]) <= count_positions(table[split_id]):
+            length = count_positions(table[split_id]) - masks[split_id].bit_length()
+            if not 0 <= (cursor := cursors.cursors[split_id]) <= length:
                 raise CheckpointError(f"cursor {cursor} is outside split {split_id} of {name!r}")
 
 

@@ -24,7 +24,7 @@ from exactstream.order.shuffle import IntArray, derive_keys
 from exactstream.order.state import BadRow
 from exactstream.order.steps import AssembledRounds, CursorChanges, Step
 
-MATRIX_WIDTHS = (4, 3, 6)  # Of the matrices of `ItemChanges`.
+MATRIX_WIDTHS = (5, 3, 6)  # Of the matrices of `ItemChanges`.
 _CHECKSUM_MULTIPLIER = 0x2545F4914F6CDD1D
 _SOURCE_BITS = 20
 _START, _ROW_LENGTH, _CHECKSUM = 1, 3, 4  # Columns of `PackedSequences.fragments`.
@@ -36,7 +36,7 @@ class ItemChanges(NamedTuple):
     The rows at the end of a pass belong to the next item, or at the end of a job epoch to the last.
 
     Attributes:
-        records: The item number, the cursor's increase, and the new token offset and checksum.
+        records: The item number, the cursor's increase, and the other fields of `SourceCursors`.
         filtered_counts: The item number, a source index and a count of filtered rows.
         fragments: The item number, and a row of `PackedSequences.fragments` in a form that is
             mostly 0 where `records` implies it. See `decode_fragments`.
@@ -254,7 +254,7 @@ def _describe_items(
     previous = find_previous_cursors(queue_ids, values, start)
     records = np.column_stack([item_numbers, values[:, :BAD_ROW_COUNT]])
     records[:, 1] -= previous[:, CURSOR]
-    result = ItemChanges(records[(records[:, 1:] != (1, 0, 0)).any(axis=1)])
+    result = ItemChanges(records[(records[:, 1:] != (1, 0, 0, 0)).any(axis=1)])
     if isinstance(items, list):
         return result
     return result._replace(fragments=_encode_fragments(item_numbers, items, previous, values))

@@ -8,10 +8,11 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from exactstream.order.payloads import Payload
 from exactstream.order.shuffle import IntArray, compute_offsets
 from exactstream.order.state import PackingSettings
 from exactstream.order.token_fields import IGNORED_LABEL, SequenceFields, build_fields
-from exactstream.order.token_rows import TokenArray, TokenRows
+from exactstream.order.token_rows import BUFFER_INDEX, TokenArray, TokenRows
 
 _NO_TOKEN_ID = IGNORED_LABEL  # A token with this ID would be no target either.
 
@@ -27,6 +28,8 @@ class PackedSequence:
 
     If the last position's row continues, `next_token_id` is that position's target, and
     `next_fields` has that token's value in each field. Otherwise they are None and empty.
+
+    With `PackingOptions.payload_fields`, `payloads[i]` has those that `row_ids[i]` has.
     """
 
     token_ids: TokenArray
@@ -37,6 +40,7 @@ class PackedSequence:
     fields: SequenceFields = field(default_factory=dict)
     next_token_id: int | None = None
     next_fields: dict[str, Any] = field(default_factory=dict)
+    payloads: list[Payload] = field(default_factory=list)
 
     @classmethod
     def create_padding(
@@ -78,6 +82,8 @@ def split_sequence(sequence: PackedSequence) -> list[PackedFragment]:
         fragments.append(
             PackedFragment(token_ids, [0, stop - start], [row_id], [token_offset], 0, fields)
         )
+    for fragment, payload in zip(fragments, sequence.payloads, strict=False):
+        fragment.payloads = [payload]
     fragments[-1].next_token_id = sequence.next_token_id
     fragments[-1].next_fields = sequence.next_fields
     return fragments
@@ -93,12 +99,14 @@ class PackedSequences:
         fragments: The row ID, the offset in that row, the end in the sequence, the row's length,
             and its token checksum. That can be 0 if the fragment is the whole row.
         fields: Each sequence's other fields, with that column. It is empty if no row has any.
+        payloads: That of each fragment. It is empty without `PackingSettings.payload_fields`.
     """
 
     token_ids: TokenArray
     fragment_offsets: IntArray
     fragments: IntArray
     fields: Sequence[SequenceFields] = ()
+    payloads: Sequence[Payload] = ()
 
     def __len__(self) -> int:
         return len(self.token_ids)
@@ -106,9 +114,10 @@ class PackedSequences:
     def __getitem__(self, selection: slice) -> "PackedSequences":
         start, stop, _ = selection.indices(len(self))
         offsets = self.fragment_offsets[start : stop + 1]
-        fragments = self.fragments[offsets[0] : offsets[-1]]
-        fields = self.fields[start:stop]
-        return PackedSequences(self.token_ids[start:stop], offsets - offsets[0], fragments, fields)
+        parts, token_ids = slice(offsets[0], offsets[-1]), self.token_ids[start:stop]
+        fragments, fields = self.fragments[parts], self.fields[start:stop]
+        payloads = self.payloads[parts]
+        return PackedSequences(token_ids, offsets - offsets[0], fragments, fields, payloads)
 
     def list_fields(self) -> Sequence[SequenceFields]:
         return self.fields or [{} for _ in range(len(self))]
@@ -183,6 +192,10 @@ class _SequenceView(PackedSequence):
     def next_fields(self) -> Any:
         return {} if self.next_token_id is None else self._select_fields(-1)
 
+    @_lazy_attribute
+    def payloads(self) -> Any:
+        return list(self.parent.payloads[self.start : self.stop])
+
     def _select_fields(self, selection: slice | int) -> dict[str, Any]:
         fields = self.parent.fields[self.index] if self.parent.fields else {}
         return {name: values[selection] for name, values in fields.items()}
@@ -202,6 +215,7 @@ def concatenate_sequences(parts: Sequence[PackedSequences]) -> PackedSequences:
         compute_offsets(np.concatenate([np.diff(part.fragment_offsets) for part in parts])),
         np.concatenate([part.fragments for part in parts]),
         [fields for part in parts for fields in part.list_fields()] if has_fields else (),
+        [payload for part in parts for payload in part.payloads],
     )
 
 
@@ -227,7 +241,7 @@ def build_sequences(
     output, starts = token_ids.ravel(), fragments.token_offsets
     targets = fragments.sequence_indices * token_ids.shape[1] + fragments.sequence_offsets
     ends = fragments.sequence_offsets + fragments.lengths
-    row_lengths = rows.lengths + (packing.separator_token_id is not None)
+    row_lengths = packing.count_row_tokens(rows.lengths)
     has_next_token = (ends == packing.sequence_length) & (starts + fragments.lengths < row_lengths)
     lengths = fragments.lengths + has_next_token
     counts = np.minimum(lengths, rows.lengths - starts)
@@ -246,4 +260,6 @@ def build_sequences(
             build_fields(list(rows.iterate_rows(slice(start, stop))), parts[start:stop], tokens)
             for tokens, (start, stop) in zip(token_ids, pairwise(offsets.tolist()), strict=True)
         ]
-    return PackedSequences(token_ids, offsets, table, fields)
+    results = buffers[fragments.spans[:, BUFFER_INDEX]] if packing.payload_fields else ()
+    payloads = [getattr(result, "payload", {}) for result in results]
+    return PackedSequences(token_ids, offsets, table, fields, payloads)

@@ -12,7 +12,15 @@ from exactstream.order.splits import Ranges
 from exactstream.order.state import SourceCursors
 
 # The columns of a cursor matrix. The last counts the bad rows passed in this run and pass.
-CURSOR, TOKEN_OFFSET, TOKEN_CHECKSUM, BAD_ROW_COUNT = range(4)
+CURSOR, TOKEN_OFFSET, TOKEN_CHECKSUM, DELIVERED_MASK, BAD_ROW_COUNT = range(5)
+CURSOR_RECORD = f"V{8 * (BAD_ROW_COUNT + 1)}"  # The dtype of a whole row of that matrix.
+
+
+def restart_cursors(cursors: IntArray) -> None:
+    """Move rows of a cursor matrix to the first position that a `Tail` has given their queues."""
+    masks = cursors[:, DELIVERED_MASK].tolist()
+    cursors[:, CURSOR] += np.fromiter(map(int.bit_count, masks), np.int64)
+    cursors[:, TOKEN_OFFSET:BAD_ROW_COUNT] = 0
 
 
 class CursorSnapshot(NamedTuple):
@@ -26,15 +34,13 @@ class CursorSnapshot(NamedTuple):
         """Return each source's cursors for all owned splits, as a checkpoint stores them."""
         dense = np.zeros((BAD_ROW_COUNT, self.shape[0] * self.shape[1]), np.int64)
         dense[:, self.cells] = self.values[:, :BAD_ROW_COUNT].T
-        return [
-            SourceCursors(*(v if v[TOKEN_CHECKSUM].any() else v[:TOKEN_CHECKSUM]).tolist())
-            for v in dense.reshape(BAD_ROW_COUNT, *self.shape).swapaxes(0, 1)
-        ]
+        columns = dense.reshape(BAD_ROW_COUNT, *self.shape).swapaxes(0, 1).tolist()
+        return list(map(SourceCursors.from_columns, columns))
 
     def advance_cursors(self, queue_ids: IntArray, values: IntArray) -> "CursorSnapshot":
         """Return a snapshot in which each of `queue_ids` has its last row of `values`."""
         advanced = self.values.copy()
-        advanced.view("V32").put(queue_ids, values.view("V32"))
+        advanced.view(CURSOR_RECORD).put(queue_ids, values.view(CURSOR_RECORD))
         return CursorSnapshot(self.shape, self.cells, advanced)
 
 
@@ -52,7 +58,7 @@ class QueueTable:
     def __init__(self, source_count: int, column_count: int) -> None:
         """A *column* is an index into the rank's split IDs."""
         self.source_indices = self.lengths = self._cells = EMPTY_INTEGERS
-        self.cursors: IntArray = np.zeros((0, 4), np.int64)
+        self.cursors: IntArray = np.zeros((0, BAD_ROW_COUNT + 1), np.int64)
         self._shape = (source_count, column_count)
         self._queue_ids = np.full(self._shape, -1, np.int32)
         self._ranges: list[Ranges] = []
@@ -105,6 +111,15 @@ class QueueTable:
         offsets = expand_ranges(self._queue_offsets[queue_ids] + indices, counts)
         offsets += self._range_shifts[self._range_offsets[1:].searchsorted(offsets, "right")]
         return offsets
+
+    def find_delivered_rows(
+        self, queue_ids: IntArray, indices: IntArray, counts: IntArray
+    ) -> IntArray:
+        """Return the offsets in `list_positions` of the rows delivered ahead of the cursors."""
+        if not (masks := self.cursors[queue_ids, DELIVERED_MASK]).any():
+            return EMPTY_INTEGERS
+        bits = expand_ranges(indices - self.cursors[queue_ids, CURSOR], counts)
+        return np.flatnonzero(masks.repeat(counts) >> np.minimum(bits, 63) & 1)
 
     def list_ranges(self, source_index: int) -> IntArray:
         """Return the starts and the stops of the positions that a source's queues have."""

@@ -58,7 +58,8 @@ def _check_settings(settings: JobSettings, saved: JobSettings, state: JobState) 
     _check_equal("shuffle", saved.shuffle, settings.shuffle)
     packing = settings.packing
     if packing and saved.packing:
-        resized = replace(packing, sequence_length=saved.packing.sequence_length)
+        length, keys = saved.packing.sequence_length, saved.packing.payload_fields
+        resized = replace(packing, sequence_length=length, payload_fields=keys)
         packing = resized if resized == saved.packing else packing
     _check_equal("packing", saved.packing, packing)
     if (version := saved.transform_version) not in settings.accepted_transform_versions:

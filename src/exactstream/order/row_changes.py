@@ -23,12 +23,15 @@ def apply_row_changes(settings: JobSettings, saved: JobSettings, state: JobState
     The run then starts with a new round.
     """
     requested = {source.name: source for source in settings.sources}
-    changed_indices = []
+    packing, changed_indices = settings.packing, []
+    has_other_limit = bool(
+        packing and packing.overlong_rows == "reject" and packing != saved.packing
+    )
     for index, source in enumerate(state.phase.sources):
         old = source.settings
         new = requested.get(old.name, old)
         keeps_tokens = has_same_tokenization(settings, saved, new, old)
-        if is_redefined := not keeps_tokens or new.has_filter != old.has_filter:
+        if is_redefined := not keeps_tokens or new.has_filter != old.has_filter or has_other_limit:
             state = _accept_other_results(state, index, keeps_tokens)
         if is_redefined or new.exclusion_key != old.exclusion_key:
             changed_indices.append(index)

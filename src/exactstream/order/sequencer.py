@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from exactstream.errors import TransformError
+from exactstream.order.best_fit_buffer import BestFitBuffer
 from exactstream.order.buffers import ResultBuffer
 from exactstream.order.events import (
     Confirmation,
@@ -21,7 +22,7 @@ from exactstream.order.events import (
     SummaryRequest,
 )
 from exactstream.order.item_changes import ItemRecorder
-from exactstream.order.queues import BAD_ROW_COUNT, CURSOR, TOKEN_OFFSET, QueueTable
+from exactstream.order.queues import BAD_ROW_COUNT, CURSOR, QueueTable, restart_cursors
 from exactstream.order.ragged import EMPTY_INTEGERS
 from exactstream.order.schedule import create_schedule
 from exactstream.order.shuffle import IntArray
@@ -34,6 +35,7 @@ from exactstream.order.state import (
     TokenRanges,
     get_job_epoch,
     needs_lookahead,
+    selects_rows,
 )
 from exactstream.order.steps import AssembledRounds, CursorChanges, StepBoundary, StepBuilder
 from exactstream.order.token_buffer import TokenBuffer
@@ -81,7 +83,8 @@ class Sequencer:
         self._start_state = state
         arguments = (self.queues, len(sources), self._select_withheld_rows())
         packing = settings.packing
-        self.buffer = TokenBuffer(*arguments, packing) if packing else ResultBuffer(*arguments)
+        buffer_type = BestFitBuffer if selects_rows(settings, state.phase) else TokenBuffer
+        self.buffer = buffer_type(*arguments, packing) if packing else ResultBuffer(*arguments)
         self._settings = settings
         self._send_event = send_event
         self._start_slot = self._partial_slot = state.slot
@@ -105,8 +108,7 @@ class Sequencer:
         for index, (table, saved) in enumerate(zip(state.split_tables, state.cursors, strict=True)):
             queue_ids, columns = self._set_table(index, table)
             self._set_token_ranges(index, state.token_ranges.get(index, {}))
-            fields = (saved.cursors, saved.token_offsets, saved.token_checksums)
-            for field, values in enumerate(filter(None, fields)):
+            for field, values in enumerate(saved.list_columns()):
                 self.queues.cursors[queue_ids, field] = [values[column] for column in columns]
         self._start_phase(self.schedule.tail_counts)
         epoch, cursors = get_job_epoch(settings, state.phase), self.queues.create_snapshot()
@@ -476,7 +478,8 @@ class Sequencer:
         (queue_ids, columns), cursors = self.queues.list_queues(index), self.queues.cursors
         held_rows = self.buffer.list_bad_rows(queue_ids) if ends_pass else []
         filtered_count = self.buffer.truncate_queues(queue_ids, cursors[queue_ids, CURSOR])
-        cursors[queue_ids, TOKEN_OFFSET:BAD_ROW_COUNT] = 0
+        restart_cursors(restarted := cursors[queue_ids])
+        cursors[queue_ids] = restarted
         if ends_pass:
             cursors[queue_ids] = 0
             slot = self.assembled_round * self.split_count

@@ -13,9 +13,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from exactstream.order.ownership import get_owned_splits, select_owned
+from exactstream.order.shuffle import IntArray
 from exactstream.order.splits import Ranges
 
-ORDER_VERSION = 4  # Of new jobs. A job keeps the version of its first run.
+ORDER_VERSION = 5  # Of new jobs. A job keeps the version of its first run.
 DEFAULT_SOURCE_NAME = "default"
 DROPPED_STAGE = "dropped"
 WHOLE_SUBSET = (0.0, 1.0)
@@ -86,6 +87,15 @@ class PackingSettings(Struct, frozen=True):
     separator_token_id: int | None
     padding_token_id: int = 0
     split_documents: bool = True
+    overlong_rows: str = "split"
+    payload_fields: tuple[str, ...] = ()
+
+    def count_row_tokens(self, token_counts: IntArray) -> IntArray:
+        """Return the tokens, with the separator, that rows of these lengths give the sequences."""
+        lengths = token_counts + (self.separator_token_id is not None)
+        return (
+            lengths.clip(max=self.sequence_length) if self.overlong_rows == "truncate" else lengths
+        )
 
 
 class BatchSizeTarget(Struct, frozen=True, array_like=True):
@@ -305,9 +315,21 @@ class SourceCursors(Struct, frozen=True):
     # The checksum of each partly delivered row's ID and tokens, or 0 if unknown. The list is empty
     # if all are 0. A checksum is negated if a resume has accepted that the tokens may differ.
     token_checksums: list[int] = []
+    # Bit i is set if the row i positions after the cursor is delivered. Empty if all are 0.
+    delivered_masks: list[int] = []
+
+    @classmethod
+    def from_columns(cls, columns: Sequence[list[int]]) -> "SourceCursors":
+        """Take the result of `list_columns`."""
+        return cls(*columns[:2], *(values if any(values) else [] for values in columns[2:]))
+
+    def list_columns(self) -> list[list[int]]:
+        """Return all fields, each with a value for every split."""
+        masks = self.delivered_masks or [0] * len(self.cursors)
+        return [self.cursors, self.token_offsets, self.list_token_checksums(), masks]
 
     def select_splits(self, split_ids: Sequence[int]) -> "SourceCursors":
-        fields = (self.cursors, self.token_offsets, self.token_checksums)
+        fields = (self.cursors, self.token_offsets, self.token_checksums, self.delivered_masks)
         return SourceCursors(*(select_owned(values, split_ids) for values in fields))
 
     def list_token_checksums(self) -> list[int]:
@@ -544,6 +566,12 @@ def needs_lookahead(settings: JobSettings, phase: Phase, source_index: int) -> b
     source = phase.sources[source_index]
     ends_job = settings.is_mixture and source.settings.ends_job
     return ends_job and phase.order_version >= 4 and not source.is_in_tail
+
+
+def selects_rows(settings: JobSettings, phase: Phase) -> bool:
+    """Return whether sequences are filled by `select_rows`, rather than with rows in order."""
+    packing = settings.packing
+    return packing is not None and not packing.split_documents and phase.order_version >= 5
 
 
 def get_job_epoch(settings: JobSettings, phase: Phase) -> int:

@@ -90,11 +90,14 @@ def list_positions(state: JobState, source_index: int, *, are_started: bool) -> 
         # A tail has moved the partly consumed rows away from the cursors.
         return RowRanges(np.array([0]), np.array([state.phase.sources[source_index].stop_position]))
     cursors, bounds = state.cursors[source_index], list[tuple[int, int]]()
-    for ranges, cursor, token_offset in zip(
-        state.split_tables[source_index], cursors.cursors, cursors.token_offsets, strict=True
-    ):
+    table = state.split_tables[source_index]
+    for ranges, cursor, token_offset, _, mask in zip(table, *cursors.list_columns(), strict=True):
+        stop = cursor + mask.bit_length()
         if are_started:
             bounds += slice_ranges(ranges, 0, cursor + (token_offset > 0))
         else:
-            bounds += slice_ranges(ranges, cursor, count_positions(ranges))
+            bounds += slice_ranges(ranges, stop, count_positions(ranges))
+        for index in range(cursor, stop):
+            if mask >> index - cursor & 1 == are_started:
+                bounds += slice_ranges(ranges, index, index + 1)
     return RowRanges(*np.array(bounds, np.int64).reshape(-1, 2).T)

@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from exactstream.order.row_selection import select_rows
 from exactstream.order.splits import (
     Ranges,
     count_positions,
@@ -28,6 +29,7 @@ class Tail:
 
     Without packing, a good row counts as one token and `item_length` is 1. Without `splits_rows`,
     the first row of each sequence gets a `TokenRange`, which tells its rank where it starts.
+    The rows that a split has delivered ahead of its cursor join its consumed prefix.
     """
 
     def __init__(
@@ -38,6 +40,7 @@ class Tail:
         item_length: int,
         *,
         splits_rows: bool = True,
+        selects_rows: bool = False,
     ) -> None:
         self._splits_rows = splits_rows
         self._consumed_table = list(table)
@@ -57,21 +60,23 @@ class Tail:
                     parts[offset] = _skip_tokens(parts[offset], bounds.start, bounds.checksum)
             if summary.token_offset:
                 parts[0] = _skip_tokens(parts[0], summary.token_offset, checksum)
-            for part in parts:
+            delivered = []
+            for offset, part in enumerate(parts):
+                if summary.delivered_mask >> offset & 1:
+                    delivered.append(part.position)
+                    continue
                 # A row's tokens are delivered in order, so its earliest part implies the others.
                 earliest = min(part, self._parts.get(part.position, part))
                 self._parts[part.position] = earliest
             self._consumed_table[split_id] = slice_ranges(ranges, 0, cursor)
+            self._consumed_table[split_id] += create_ranges(delivered)
             if consumed := tuple(bounds for bounds in split_ranges if bounds.index < cursor):
                 self._consumed_token_ranges[split_id] = consumed
-        token_count = sum(part.stop - part.start for part in self._parts.values())
-        stack = list(reversed(self._parts.values()))
-        self._items: list[list[_RemainingTokens]] = []
-        while token_count:
-            self._items.append(_pop_tokens(stack, min(item_length, token_count), splits_rows))
-            token_count -= sum(part.stop - part.start for part in self._items[-1])
-        if self._items:
-            self._items[-1] += reversed(stack)
+        parts = list(self._parts.values())
+        if selects_rows:
+            self._items = _select_items(parts, item_length)
+        else:
+            self._items = _cut_items(parts, item_length, splits_rows)
         self.item_count = len(self._items)
 
     def distribute_items(self, split_ids: Sequence[int]) -> tuple[list[Ranges], TokenRanges]:
@@ -100,6 +105,44 @@ def _skip_tokens(part: _RemainingTokens, token_count: int, checksum: int) -> _Re
     if start and checksum and abs(checksum) != part.checksum:
         return _RemainingTokens(part.position, start, start, start, -abs(checksum))
     return part._replace(start=start)
+
+
+def _select_items(parts: list[_RemainingTokens], item_length: int) -> list[list[_RemainingTokens]]:
+    """A started row comes first in its item. A row without tokens stays before the next row."""
+    empty_parts: list[list[_RemainingTokens]] = [[]]  # Those before each row, and after the last.
+    for part in parts:
+        if part.start < part.stop:
+            empty_parts.append([])
+        else:
+            empty_parts[-1].append(part)
+    parts = [part for part in parts if part.start < part.stop]
+    lengths = [part.start - part.stop if part.start else part.stop for part in parts]
+    items: list[list[_RemainingTokens]] = []
+    start = 0
+    while selection := select_rows(lengths, start, len(parts), item_length, is_complete=True):
+        items.append([])
+        for index, count in zip(selection.indices, selection.token_counts, strict=True):
+            part = parts[index]
+            items[-1] += [*empty_parts[index], part._replace(stop=(stop := part.start + count))]
+            empty_parts[index].clear()
+            parts[index], lengths[index] = part._replace(start=stop), stop - part.stop
+        start = selection.indices[0]
+    if items:
+        items[-1] += empty_parts[-1]
+    return items
+
+
+def _cut_items(
+    parts: list[_RemainingTokens], item_length: int, splits_rows: bool
+) -> list[list[_RemainingTokens]]:
+    token_count, stack = sum(part.stop - part.start for part in parts), parts[::-1]
+    items: list[list[_RemainingTokens]] = []
+    while token_count:
+        items.append(_pop_tokens(stack, min(item_length, token_count), splits_rows))
+        token_count -= sum(part.stop - part.start for part in items[-1])
+    if items:
+        items[-1] += reversed(stack)
+    return items
 
 
 def _pop_tokens(

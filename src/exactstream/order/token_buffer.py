@@ -17,7 +17,7 @@ from exactstream.order.buffers import (
     TakenItems,
 )
 from exactstream.order.packing import Fragments, PackedSequences, build_sequences
-from exactstream.order.queues import TOKEN_CHECKSUM, TOKEN_OFFSET, QueueTable
+from exactstream.order.queues import DELIVERED_MASK, TOKEN_CHECKSUM, TOKEN_OFFSET, QueueTable
 from exactstream.order.ragged import expand_ranges
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import IntArray, compute_offsets
@@ -68,18 +68,14 @@ class TokenBuffer(ResultBuffer):
             TransformError: A partly consumed or divided row has other tokens than before.
         """
         tokens = cast(TokenRows, results.values)
-        records = self._create_records(results, tokens.lengths + self._separator_length)
+        records = self._create_records(results, self._packing.count_row_tokens(tokens.lengths))
         records[:, _SPAN] = tokens.spans
         parts = self._find_parts(results.queue_ids, results.counts)
         if self.withheld_rows:
             self._withhold_tokens(results, records, parts)
         self._apply_parts(results, records, parts)
         if not self._packing.split_documents:
-            held_counts = self.count_units()[results.queue_ids]
-            records[:, _PADDING] = compute_padding(
-                records[:, LENGTH], results.counts, held_counts, parts, self.item_length
-            )
-            records[:, LENGTH] += records[:, _PADDING]
+            self._place_rows(results, records, parts)
         self._append_records(results, records, tokens.buffers)
 
     def take_items(self, queue_ids: IntArray, item_numbers: IntArray) -> TakenItems:
@@ -92,16 +88,28 @@ class TokenBuffer(ResultBuffer):
             table.records[rows, _PADDING] = 0
         return taken
 
-    def _describe_rows(self, queue_ids: IntArray) -> list[list[list[int]]]:
+    def _place_rows(
+        self, results: RowResults, records: IntArray, parts: dict[int, RowPart]
+    ) -> None:
+        """Keep new rows whole. Before order version 5, one that does not fit starts an item."""
+        held_counts = self.count_units()[results.queue_ids]
+        records[:, _PADDING] = compute_padding(
+            records[:, LENGTH], results.counts, held_counts, parts, self.item_length
+        )
+        records[:, LENGTH] += records[:, _PADDING]
+
+    def _describe_rows(self, queue_ids: IntArray) -> list[list[Any]]:
         table, records = self._table, self._table.records
         self._compute_checksums(expand_ranges(table.starts[queue_ids], table.counts[queue_ids]))
         is_dropped = (records[:, STATUS] < FILTERED) & (records[:, _WITHHELD_COUNT] == 0)
         is_good = (records[:, STATUS] == 0) | is_dropped
-        token_counts = records[:, _TOKEN_COUNT] - records[:, _WITHHELD_COUNT]
-        lengths = self._group_by_queue((token_counts + self._separator_length) * is_good, queue_ids)
+        token_counts = self._packing.count_row_tokens(records[:, _TOKEN_COUNT])
+        token_counts -= records[:, _WITHHELD_COUNT]
+        lengths = self._group_by_queue(token_counts * is_good, queue_ids)
         checksums = self._group_by_queue(records[:, _CHECKSUM] * is_good, queue_ids)
         first_checksums = self._queues.cursors[queue_ids, TOKEN_CHECKSUM].tolist()
-        return [lengths, [[c, *rest] for c, rest in zip(first_checksums, checksums, strict=True)]]
+        checksums = [[c, *rest] for c, rest in zip(first_checksums, checksums, strict=True)]
+        return [lengths, checksums, self._queues.cursors[queue_ids, DELIVERED_MASK].tolist()]
 
     def _create_items(
         self, queue_ids: IntArray, starts: IntArray, unit_offsets: IntArray, cursors: IntArray
@@ -132,13 +140,28 @@ class TokenBuffer(ResultBuffer):
             stops[is_padded] = good_rows[good_rows.searchsorted(queue_stops[is_padded]) - 1] + 1
         sequence_starts = starts[sequences]
         part_starts = np.maximum(row_starts, sequence_starts)
-        selected, lengths = records.take(rows, axis=0), part_stops - part_starts
-        token_offsets = selected[:, _FIRST_TOKEN] + part_starts - row_starts
+        offsets, lengths = part_starts - row_starts, part_stops - part_starts
+        packed = self._build_items(
+            queue_ids, sequences, part_starts - sequence_starts, rows, offsets, lengths
+        )
+        return packed, packed.fragments[packed.fragment_offsets[:-1], 0], stops
+
+    def _build_items(
+        self,
+        queue_ids: IntArray,
+        sequences: IntArray,
+        sequence_offsets: IntArray,
+        rows: IntArray,
+        record_offsets: IntArray,
+        lengths: IntArray,
+    ) -> PackedSequences:
+        """Copy parts of records. `queue_ids` is by item, and the other arguments are by part."""
+        selected = self._table.records.take(rows, axis=0)
         fragments = Fragments(
             sequences,
-            part_starts - sequence_starts,
+            sequence_offsets,
             selected[:, ROW_ID],
-            token_offsets,
+            selected[:, _FIRST_TOKEN] + record_offsets,
             lengths,
             selected[:, _CHECKSUM],
             selected[:, _SPAN],
@@ -146,8 +169,7 @@ class TokenBuffer(ResultBuffer):
         if self.withheld_rows and selected[:, _WITHHELD_COUNT].any():
             sources = self._queues.source_indices[queue_ids[sequences]]
             fragments = self.withheld_rows.expand_fragments(sources, fragments)
-        packed = build_sequences(self._values, fragments, packing)
-        return packed, packed.fragments[packed.fragment_offsets[:-1], 0], stops
+        return build_sequences(self._values, fragments, self._packing)
 
     def _compute_checksums(self, rows: IntArray) -> IntArray:
         records = self._table.records

@@ -73,7 +73,8 @@ def create_records(token_ids: NDArray[Any], fields: Mapping[str, Any]) -> NDArra
         if values.shape != token_ids.shape or values.dtype.kind not in "biuf":
             raise TypeError(
                 f"packing needs one number per token in every field, but {name!r} has dtype "
-                f"{values.dtype} and shape {values.shape} for {len(token_ids)} tokens"
+                f"{values.dtype} and shape {values.shape} for {len(token_ids)} tokens. List a "
+                "value that belongs to the whole row in PackingOptions(payload_fields=...)"
             )
     records = np.empty(len(token_ids), [(name, values.dtype) for name, values in columns.items()])
     for name, values in columns.items():

@@ -29,7 +29,14 @@ from exactstream.order.row_changes import withhold_deferred_rows
 from exactstream.order.schedule_base import Schedule, compute_shares
 from exactstream.order.schedule_v2 import get_phase_mixer
 from exactstream.order.splits import Ranges, divide_proportionally, move_suffixes
-from exactstream.order.state import JobSettings, JobState, Phase, SourcePhase, needs_lookahead
+from exactstream.order.state import (
+    JobSettings,
+    JobState,
+    Phase,
+    SourcePhase,
+    needs_lookahead,
+    selects_rows,
+)
 from exactstream.order.tails import Tail
 from exactstream.order.transitions import (
     PhaseTables,
@@ -186,6 +193,7 @@ class RulesV2:
                     source_summaries,
                     packing.sequence_length if packing else 1,
                     splits_rows=packing is None or packing.split_documents,
+                    selects_rows=selects_rows(self._settings, phase),
                 )
                 sources[index] = replace(source, is_in_tail=True, tail_item_count=tail.item_count)
                 if tail.item_count:

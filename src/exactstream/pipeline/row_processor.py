@@ -347,9 +347,6 @@ class RowProcessor:
             offset: self._record_row(started, offset, evaluated.get_stage(offset), failures[offset])
             for offset in evaluated.list_failed_offsets()
         }
-        np.add.at(self._source_row_counts, task.source_indices, 1)
-        if bad_rows:
-            self._recorder.check_bad_fraction(int(self._source_row_counts.sum()))
         filtered = [i for i, failure in failures.items() if failure.kind is FailureKind.FILTERED]
         if self._packs_token_files:
             for offset in started.offsets.tolist():
@@ -361,16 +358,30 @@ class RowProcessor:
             np.array(sorted(filtered), np.int64),
             partial(self._create_bad_row, started, DROPPED_STAGE, _TOKEN_CHANGE),
         )
-        if self._settings.packing is None:
-            return TaskResult(values, bad_rows, row_bytes, started.seconds, skipped)
-        for offset in (*bad_rows, *filtered, *task.excluded_offsets.tolist()):
-            values[offset] = NO_TOKENS
-        if rows := started.stored_tokens:
-            rows.set_arrays(values)
-            row_bytes = NO_TOKENS.itemsize * int(rows.lengths.sum()) / len(values)
-        else:
-            rows = TokenRows.from_arrays(values.tolist())
-        return TaskResult(rows, bad_rows, row_bytes, started.seconds, skipped)
+        if packing := self._settings.packing:
+            for offset in (*bad_rows, *filtered, *task.excluded_offsets.tolist()):
+                values[offset] = NO_TOKENS
+            if rows := started.stored_tokens:
+                rows.set_arrays(values)
+                row_bytes = NO_TOKENS.itemsize * int(rows.lengths.sum()) / len(values)
+            values = rows or TokenRows.from_arrays(values.tolist())
+            if packing.overlong_rows == "reject":
+                lengths = packing.count_row_tokens(values.lengths)
+                bad_rows |= self._reject_rows(started, lengths, packing.sequence_length)
+        np.add.at(self._source_row_counts, task.source_indices, 1)
+        if bad_rows:
+            self._recorder.check_bad_fraction(int(self._source_row_counts.sum()))
+        return TaskResult(values, bad_rows, row_bytes, started.seconds, skipped)
+
+    def _reject_rows(
+        self, started: _StartedTask, lengths: IntArray, max_length: int
+    ) -> dict[int, BadRow]:
+        bad_rows = {}
+        for offset in np.flatnonzero(lengths > max_length).tolist():
+            message = f"the row has {lengths[offset]} tokens, but sequence_length={max_length}"
+            failure = Failure(FailureKind.BAD_ROW, "OverlongRow", message)
+            bad_rows[offset] = self._record_row(started, offset, "transform", failure)
+        return bad_rows
 
     def _complete_later_parts(
         self, task: RowTask, values: Any, bad_rows: dict[int, BadRow], filtered: list[int]

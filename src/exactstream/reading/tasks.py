@@ -70,9 +70,10 @@ def take_task(
             is_excluded[part] = selection.excluded.contains_rows(
                 row_ids[part], stored_positions[part]
             )
-    divided_offsets = EMPTY_INTEGERS
+    divided_offsets, indices = EMPTY_INTEGERS, buffer.get_stop_indices()[queue_ids] + offsets
+    is_excluded[plan.sequencer.queues.find_delivered_rows(queue_ids, indices, counts)] = True
     if buffer.token_ranges:
-        indices = expand_ranges(buffer.get_stop_indices()[queue_ids] + offsets, counts)
+        indices = expand_ranges(indices, counts)
         divided_offsets = buffer.token_ranges.find_ranges(queue_ids.repeat(counts), indices)[0]
     return RowTask(
         queue_ids, counts, sources, row_ids, blocks, rows, is_excluded.nonzero()[0], divided_offsets

@@ -1,6 +1,6 @@
 """Replays steps of one interval, and checks the result against the checkpoint that ends it."""
 
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import takewhile
@@ -12,7 +12,9 @@ from exactstream.index import Index
 from exactstream.index.deletion.exclusions import ExclusionRequest
 from exactstream.index.deletion.tombstone_list import read_tombstones
 from exactstream.index.shuffled.tombstones import locate_file_rows
+from exactstream.order.best_fit_buffer import BestFitBuffer
 from exactstream.order.row_ranges import RowRanges
+from exactstream.order.row_selection import WINDOW_SIZE
 from exactstream.order.state import DROPPED_STAGE, NONDETERMINISM_MESSAGE, BadRow, JobState
 from exactstream.order.steps import Step
 from exactstream.replay.items import RankAssignment, ReplayedStep, StepItem, describe_step
@@ -118,6 +120,10 @@ class IntervalReplay:
         row_id_job, boundary = RowIdJob(self.interval, self.indexes, {}), job.sequencer.start
         padded_items: list[StepItem] = []
         delivered_rows: set[tuple[str, int]] = set()
+        item_ranges: deque[range] = deque()
+        selected_items: list[tuple[StepItem, range]] = []
+        if selects_rows := isinstance(buffer := job.sequencer.buffer, BestFitBuffer):
+            buffer.item_ranges = item_ranges
         for step in job.iterate_steps(stop.step if stop else self.steps.stop):
             if not job.is_in_first_phase(step.boundary):
                 break
@@ -125,14 +131,18 @@ class IntervalReplay:
             described = describe_step(step, start.split_count, None)  # Its costs are unknown.
             for item, value in zip(described.items, step.items, strict=True):
                 delivered_rows.update((item.source, i) for i in item.packed_row_ids or ())
-                if item.packed_row_ids and value.padding_token_count:
+                if selects_rows:
+                    selected_items.append((item, item_ranges.popleft()))
+                elif item.packed_row_ids and value.padding_token_count:
                     padded_items.append(item)
             if step.step in self.steps:
                 found.append(described)
+            if step.step in self.steps and not selects_rows:
                 queues = row_id_job.find_inexact_queues(boundary, erased)
                 _mark_unknown_items(described.items, queues)
         queues = row_id_job.find_inexact_queues(boundary, erased, _PADDING_LOOKAHEAD_COUNT)
         _mark_padded_items(padded_items, queues, delivered_rows)
+        _mark_selected_items(selected_items, queues)
         if not found:
             raise DataError(
                 f"step {self.steps.start} cannot be replayed: since the checkpoint at step "
@@ -140,7 +150,8 @@ class IntervalReplay:
                 "depends on rows that a takedown has erased"
             )
         if stop and (boundary.step, start.phase) == (stop.step, stop.phase):
-            inexact_queues = {(i.source, i.split_id) for i in padded_items if i.candidate_row_ids}
+            items = [*padded_items, *(item for item, _ in selected_items)]
+            inexact_queues = {(i.source, i.split_id) for i in items if i.candidate_row_ids}
             inexact_queues.update(row_id_job.find_inexact_queues(boundary, erased))
             sources = zip(
                 start.phase.sources, boundary.cursors.list_cursors(), stop.cursors, strict=True
@@ -198,6 +209,19 @@ def _mark_padded_items(
             last += 1
         if last >= queue.erased_index:
             _set_candidates(item, queue.row_ids[first : last + 1])
+
+
+def _mark_selected_items(
+    items: Sequence[tuple[StepItem, range]], queues: Mapping[tuple[str, int], InexactQueue]
+) -> None:
+    """From the first item that depends on an erased row on, a queue can have other selections."""
+    starts: dict[tuple[str, int], int] = {}
+    for item, indices in items:
+        if queue := queues.get(key := (item.source, item.split_id)):
+            start, stop = indices.start - queue.first_index, indices.stop - queue.first_index
+            if key in starts or stop > queue.erased_index:
+                start = starts.setdefault(key, min(start, queue.erased_index))
+                _set_candidates(item, queue.row_ids[start : stop + 2 * WINDOW_SIZE])
 
 
 def _set_candidates(item: StepItem, row_ids: list[int]) -> None:

@@ -70,6 +70,7 @@ class InexactQueue(NamedTuple):
 
     row_ids: list[int]
     erased_index: int
+    first_index: int  # The cursor at that start.
 
 
 class SingleRankJob(ABC):
@@ -129,7 +130,7 @@ class SingleRankJob(ABC):
             return False
         # Checkpoints of format 1 have no token checksums.
         pairs = zip(boundary.cursors.list_cursors(), state.cursors, strict=True)
-        if any((a.cursors, a.token_offsets) != (b.cursors, b.token_offsets) for a, b in pairs):
+        if any(replace(a, token_checksums=b.token_checksums) != b for a, b in pairs):
             return False
         phase, tables, ranges = self._planner.get_phase(phase_index)
         found = replace(
@@ -251,7 +252,8 @@ class RowIdJob(SingleRankJob):
                 is_erased &= ~excluded.contains_rows(row_ids)
             for queue_id, (i, j) in zip(queue_ids, pairwise(compute_offsets(counts)), strict=True):
                 if is_erased[i:j].any():
-                    queue = InexactQueue(row_ids[i:j].tolist(), int(is_erased[i:j].argmax()))
+                    indices = int(is_erased[i:j].argmax()), snapshot.values.item(queue_id, CURSOR)
+                    queue = InexactQueue(row_ids[i:j].tolist(), *indices)
                     queues[name, snapshot.cells.item(queue_id) % sequencer.split_count] = queue
         return queues
 

@@ -24,6 +24,7 @@ from exactstream.options import (
 )
 from exactstream.order.batch_sizes import apply_world_size
 from exactstream.order.changes import check_weights
+from exactstream.order.payloads import convert_row
 from exactstream.order.state import (
     DEFAULT_SOURCE_NAME,
     WHOLE_SUBSET,
@@ -279,6 +280,8 @@ def describe_packing(packing: PackingOptions | None) -> PackingSettings | None:
         separator,
         int(packing.padding_token_id),
         packing.split_documents,
+        packing.overlong_rows,
+        tuple(sorted(set(packing.payload_fields))),
     )
 
 
@@ -305,5 +308,7 @@ def create_transform_caller(
         return None
     if not (transform is None or callable(transform)):
         raise ConfigurationError(f"transform must be callable, got {transform!r}")
-    convert_result = convert_token_ids if packing else None
+    convert_result: Callable[[Any], Any] | None = convert_token_ids if packing else None
+    if packing and packing.payload_fields:
+        convert_result = partial(convert_row, sorted(packing.payload_fields))
     return TransformCaller(transform, options.batch_size, convert_result, functions)

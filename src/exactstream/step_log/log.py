@@ -13,7 +13,7 @@ from exactstream.errors import DamagedCheckpointError
 from exactstream.order.batch_sizes import apply_targets
 from exactstream.order.changes import count_built_items
 from exactstream.order.item_changes import ItemChanges, compute_item_checksums, concatenate_changes
-from exactstream.order.queues import TOKEN_OFFSET
+from exactstream.order.queues import restart_cursors
 from exactstream.order.ragged import EMPTY_INTEGERS
 from exactstream.order.schedule_base import compute_shares
 from exactstream.order.shuffle import IntArray
@@ -44,7 +44,7 @@ class _State:
     phase_index: int
     slot: int
     tables: PhaseTables
-    cursors: IntArray  # By source and split: the cursor, the token offset and the token checksum.
+    cursors: IntArray  # By source and split: the fields of `SourceCursors`.
     bad_row_counts: list[int]
     filtered_row_counts: Counter[str]
     checksums: IntArray | None = None  # Of the next items, once they were requested.
@@ -74,7 +74,7 @@ class StepLog:
         self._spans[0].epoch_first_item = snapshot.epoch_start[0]
         self._epoch_starts = [snapshot.epoch_start]  # Each has an item number and a step.
         self._changes: list[tuple[int, ItemChanges]] = []  # Each segment's, with its `stop_item`.
-        fields = [(c.cursors, c.token_offsets, c.list_token_checksums()) for c in state.cursors]
+        fields = [cursors.list_columns() for cursors in state.cursors]
         self._head = _State(
             item_number,
             index,
@@ -150,7 +150,7 @@ class StepLog:
             phase=state.tables.phase,
             split_tables=state.tables.split_tables,
             token_ranges=state.tables.token_ranges,
-            cursors=[SourceCursors(*(c if c[2].any() else c[:2]).tolist()) for c in cursors],
+            cursors=list(map(SourceCursors.from_columns, cursors.tolist())),
             bad_row_counts=state.bad_row_counts,
             filtered_row_counts=dict(state.filtered_row_counts),
             has_ended=not compute_shares(state.tables.phase.sources),
@@ -361,5 +361,5 @@ def _change_phase(tables: PhaseTables, logged: LoggedPhase, cursors: IntArray) -
         if logged.phase.sources[index].pass_key != tables.phase.sources[index].pass_key:
             cursors[index] = 0
         elif index in logged.token_ranges:
-            cursors[index, :, TOKEN_OFFSET:] = 0
+            restart_cursors(cursors[index])
     return Transition(logged.phase, logged.split_tables, logged.token_ranges).apply_to(tables)

@@ -97,9 +97,10 @@ class PhaseSpan:
         """Apply `items` to `cursors`, which are by source and split."""
         slots, split_count = self.get_slots(items.start, items.stop), self.split_count
         sources = self._get_sources(slots)
-        queue_ids, flat = sources * split_count + slots % split_count, cursors.reshape(-1, 3)
+        queue_ids = sources * split_count + slots % split_count
+        flat = cursors.reshape(-1, BAD_ROW_COUNT)
         offsets = records[:, 0] - items.start
-        if not (needs_items or records[:, 2].any() or flat[:, TOKEN_OFFSET].any()):
+        if not (needs_items or records[:, 2:].any() or flat[:, TOKEN_OFFSET:].any()):
             flat[:, CURSOR] += np.bincount(queue_ids, minlength=len(flat))
             np.add.at(flat[:, CURSOR], queue_ids[offsets], records[:, 1] - 1)
             return None

@@ -55,6 +55,7 @@ class LoggedSettings(msgspec.Struct, frozen=True, kw_only=True):
     drop_last: bool = False
     sequence_length: int | None = None
     separator_token_id: int | None = None
+    overlong_rows: str | None = None  # None with `split_documents=True`.
     transform: str | None = None
     transform_is_batched: bool = False
     transform_takes_context: bool = False
@@ -63,6 +64,11 @@ class LoggedSettings(msgspec.Struct, frozen=True, kw_only=True):
     batch_size_targets: tuple[tuple[int, int, int | None], ...] = ()
     bad_row_errors: tuple[str, ...] = ()
     balance: BalanceSettings | None = None
+
+    @property
+    def max_row_length(self) -> int | None:
+        """The token count beyond which a row is truncated or rejected."""
+        return None if self.overlong_rows in (None, "split") else self.sequence_length
 
     def get_batch_size(self, step: int) -> int:
         sizes = (size for first_step, size in self.batch_size_changes if first_step <= step)

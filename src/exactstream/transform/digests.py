@@ -7,8 +7,10 @@ from contextlib import suppress
 from numbers import Number
 from typing import Any
 
+import numpy as np
 import xxhash
 
+from exactstream.order.payloads import PayloadTokens
 from exactstream.transform.results import PickledResult
 
 _MAX_DEPTH = 12
@@ -54,6 +56,8 @@ def _compute_digest(value: Any, depth: int) -> int:
         parts = value.items()
     elif isinstance(value, list | tuple | set | frozenset):
         parts = value
+    elif type(value) is PayloadTokens:
+        parts = (np.asarray(value), value.payload)
     elif hasattr(value, "tobytes") and getattr(value, "dtype", None) != "O":  # Arrays and images.
         return xxhash.xxh32_intdigest(value.tobytes())
     elif hasattr(value, "to_dense"):

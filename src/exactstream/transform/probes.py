@@ -10,6 +10,7 @@ from exactstream.formats.images import load_images
 from exactstream.formats.row_table import map_values
 from exactstream.index import Index
 from exactstream.order.events import ProbeReport, ProbeRequest, RowContent
+from exactstream.order.payloads import PayloadTokens
 from exactstream.order.state import RowOutcome
 from exactstream.order.token_fields import TOKEN_FIELD
 from exactstream.reading.source_rows import SourceRow, decode_content, encode_content, read_rows
@@ -148,8 +149,9 @@ def _drop_long_rows(rows: list[SourceRow]) -> list[SourceRow]:
 
 
 def _compute_token_digest(value: Any) -> int:
-    has_fields = type(value) is np.ndarray and TOKEN_FIELD in (value.dtype.names or ())
-    return compute_value_digest(value[TOKEN_FIELD]) if has_fields else 0
+    if type(value) in (np.ndarray, PayloadTokens) and TOKEN_FIELD in (value.dtype.names or ()):
+        return compute_value_digest(np.asarray(value)[TOKEN_FIELD])
+    return compute_value_digest(np.asarray(value)) if type(value) is PayloadTokens else 0
 
 
 def _transform_sample(classifier: FailureClassifier, rows: list[SourceRow]) -> TransformResult:

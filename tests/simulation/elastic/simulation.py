@@ -17,7 +17,7 @@ from tests.simulation.elastic.launch import Launch
 from tests.simulation.elastic.monitor import AmbiguousSkip, Monitor
 from tests.simulation.monitor import check_condition
 from tests.simulation.scheduler import Scheduler
-from tests.simulation.simulation import Simulation
+from tests.simulation.simulation import FIRST_VERSION_5_SEED, Simulation
 from tests.simulation.workload import Workload, has_schedule
 
 _MAX_FAULTY_LAUNCH_COUNT, _MAX_LAUNCH_COUNT = 3, 8
@@ -58,7 +58,8 @@ class ElasticSimulation(Simulation):
         self.scheduler, self.main_thread = Scheduler(), getcurrent()
         self.statistics, self.trace = Counter(), []
         self.launches, self.groups, self.workers, self.coordinators = [], [], {}, {}
-        self.workload = Workload(generator, self.order_versions, self.mixture_share)
+        order_versions = (5,) if seed >= FIRST_VERSION_5_SEED else self.order_versions
+        self.workload = Workload(generator, order_versions, self.mixture_share)
         self.monitor = Monitor(self)
         self.faults = self.fault_injector_type(self)
         self.store_blocked_until, self.disturbed_until, self.step_time = 0.0, -1.0, 0.0

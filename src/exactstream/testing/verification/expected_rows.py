@@ -229,7 +229,10 @@ class _ExpectedRowBuilder:
             return FAILED_STAGE_CODES["transform"], 0, 0
         if tokens is None:
             return GOOD_ROW, compute_row_digest(value), 1
-        return GOOD_ROW, compute_token_digest(tokens, 0), len(tokens)
+        kept = tokens[: self._settings.max_row_length]
+        if len(kept) < len(tokens) and self._settings.overlong_rows == "reject":
+            return FAILED_STAGE_CODES["transform"], 0, 0
+        return GOOD_ROW, compute_token_digest(kept, 0), len(kept)
 
     def _call_transform(self, transform: Callable[..., Any], row: Row, row_id: int) -> Any:
         arguments: list[object] = [row]

@@ -250,8 +250,9 @@ def _add_excluded_paths(
 
 def _get_result_key(settings: LoggedSettings) -> object:
     """A run that saved no checkpoint does not fix the job's seed or packing."""
-    is_packed = settings.sequence_length is not None
-    return settings.transform_version, settings.seed, is_packed, settings.separator_token_id
+    limit = settings.max_row_length and (settings.max_row_length, settings.overlong_rows)
+    packing = settings.sequence_length is not None, settings.separator_token_id, limit
+    return settings.transform_version, settings.seed, packing
 
 
 def _describe_functions(settings: LoggedSettings, source: LoggedSource) -> LoggedSettings:

@@ -164,7 +164,8 @@ class LoggedRun:
         """The settings that decide which items the positions of a split give."""
         settings = self.settings
         return (
-            (settings.sequence_length, settings.transform_version, settings.shuffle),
+            (settings.sequence_length, settings.overlong_rows),
+            (settings.transform_version, settings.shuffle),
             frozenset(
                 (s.name, s.columns, s.subset, s.added_after, s.filter) for s in settings.sources
             ),
@@ -175,7 +176,11 @@ class LoggedRun:
     def fixed_settings(self) -> object:
         """The settings that only a run without a checkpoint can change."""
         settings = self.settings
-        packing = bool(settings.sequence_length), settings.separator_token_id
+        packing = (
+            bool(settings.sequence_length),
+            settings.separator_token_id,
+            settings.overlong_rows,
+        )
         return settings.seed, settings.shuffle, self.split_count, packing, self._order_version
 
     @property
