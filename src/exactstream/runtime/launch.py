@@ -20,7 +20,7 @@ from exactstream.coordination.transport.rendezvous import (
 from exactstream.errors import ConfigurationError
 from exactstream.options import LoaderOptions
 from exactstream.runtime.corpora import MAX_UNLISTED_SOURCE_COUNT, describe_corpora
-from exactstream.runtime.environment import detect_launch_id
+from exactstream.runtime.environment import detect_launch_id, find_group_position
 from exactstream.runtime.process_group import find_process_group_rendezvous
 from exactstream.runtime.resources import LoaderResources
 from exactstream.runtime.volume_check import check_volume, record_volume
@@ -83,7 +83,10 @@ def _identify_reader(resources: LoaderResources) -> tuple[str, int]:
     topology = resources.topology
     launch_id = detect_launch_id(topology.worker_count)
     fingerprints = [source.fingerprint for source in resources.pipeline.job.sources]
-    return f"{launch_id} {fingerprints} {topology.world_size}", topology.worker
+    corpus = f"{launch_id} {fingerprints} {topology.world_size} {topology.replica_count}"
+    # With one worker per process, another mesh can give the process another worker index.
+    group_rank, group_size = find_group_position() or (0, 0)
+    return corpus, group_rank if group_size == topology.worker_count else topology.worker
 
 
 def _compute_key(identity: str) -> str:
