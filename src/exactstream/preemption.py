@@ -44,7 +44,8 @@ class PreemptionMonitor:
             raise ConfigurationError(
                 "Python handles signals only in the main thread, but PreemptionMonitor was entered "
                 f"in {threading.current_thread().name!r}. Enter it in the main thread. Or pass "
-                "signals=(), and call loader.request_stop() at the launcher's preemption notice"
+                "signals=(), and call loader.request_stop() at the launcher's preemption notice. "
+                "In Ray Train, use RayCheckpointer.is_preempted"
             )
         with ExitStack() as cleanup:
             for number in self._signals:

@@ -27,6 +27,7 @@ from exactstream.integrations.schedulers import (
     find_scheduled_optimizer,
     unwrap_optimizer,
 )
+from exactstream.integrations.trainer_state import check_resumable
 from exactstream.ipc.descriptors import raise_descriptor_limit
 from exactstream.loader import Loader
 from exactstream.storage import Location, Store, open_store
@@ -84,9 +85,7 @@ class DistributedCheckpointer:
     ) -> None:
         if isinstance(allow_state_loss, str):
             allow_state_loss = [allow_state_loss]
-        if loader.get_metrics().startup_seconds is not None:
-            raise ConfigurationError("create the DistributedCheckpointer before the first batch")
-        loader.state_dict()  # Raises now, not at the first save, if the loader cannot save.
+        check_resumable(loader, "DistributedCheckpointer")
         self._loader = loader
         self._check_optimizer_step = check_optimizer_step
         self._delete_expired_models = delete_expired_models

@@ -1,16 +1,15 @@
 """Divides steps for trainers whose microbatches all have one shape."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import numpy as np
-from torch import distributed
 
 from exactstream.batch import Batch
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.trainer_state import has_fragments
 from exactstream.loader import Loader
-from exactstream.order.packing import PackedSequence
+from exactstream.order.packing import PackedSequence, get_field_types
 from exactstream.order.state import PackingSettings
 from exactstream.order.token_fields import IGNORED_LABEL, LABELS_FIELD
 
@@ -41,8 +40,9 @@ def get_sample_length(loader: Loader) -> int:
         return length
     if not balance.max_microbatch_tokens:
         raise ConfigurationError(
-            "this trainer has fixed shapes, so unit='fragment' needs max_microbatch_tokens: "
-            "num_tokens_per_microbatch_per_dp_rank in torchtitan, or --seq-length in Megatron"
+            "this trainer has fixed shapes, so unit='fragment' needs max_microbatch_tokens: a "
+            "row's length in JAX, num_tokens_per_microbatch_per_dp_rank in torchtitan, or "
+            "--seq-length in Megatron"
         )
     return balance.max_microbatch_tokens
 
@@ -59,8 +59,8 @@ class MicrobatchReader:
     Args:
         microbatch_size, sample_length: The shape of a microbatch. With fragments, each of the
             loader's microbatches is one sample.
-        gathers_fields: Whether every process reads each step, so that one without rows can get
-            the fields of its padding from the others.
+        gather_values: An all-gather of JSON values, if every process reads each step. One without
+            rows then gets the fields of its padding from the others.
 
     Attributes:
         batch, previous_batch: The last two steps that were read.
@@ -76,7 +76,7 @@ class MicrobatchReader:
         microbatch_size: int,
         sample_length: int,
         *,
-        gathers_fields: bool = False,
+        gather_values: Callable[[Any], list[Any]] | None = None,
     ) -> None:
         self.batch: Batch | None = None
         self.previous_batch: Batch | None = None
@@ -84,8 +84,8 @@ class MicrobatchReader:
         self._loader = loader
         self._microbatch_size = microbatch_size
         self._sample_length = sample_length
-        self._gathers_fields = gathers_fields
-        self._dtypes: dict[str, Any] = {}  # Of the fields of the last step with rows.
+        self._gather_values = gather_values
+        self._dtypes: dict[str, str] = {}  # Of the fields of the last step with rows.
         balance, token_count = loader._resources.balance, microbatch_size * sample_length
         limit = balance.max_microbatch_tokens if balance and not balance.unit else None
         if limit and limit < token_count:
@@ -120,12 +120,10 @@ class MicrobatchReader:
 
     def _update_dtypes(self, batch: Batch) -> None:
         if batch.rows:
-            self._dtypes = {name: values.dtype for name, values in batch.rows[0].fields.items()}
+            self._dtypes = get_field_types(batch.rows[:1])
         has_empty_rank = batch.global_row_count < self._loader.world_size
-        if self._gathers_fields and has_empty_rank and not self.previous_batch:
-            dtypes = [self._dtypes] * distributed.get_world_size()
-            distributed.all_gather_object(dtypes, self._dtypes)
-            self._dtypes = max(dtypes, key=len)
+        if self._gather_values and has_empty_rank and not self.previous_batch:
+            self._dtypes = max(self._gather_values(self._dtypes), key=len)
 
     def _pad_samples(self, samples: list[list[PackedSequence]]) -> list[PackedSequence]:
         items = []

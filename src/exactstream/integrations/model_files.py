@@ -27,6 +27,12 @@ def check_mounted(store: Store) -> None:
     store.list_objects(".exactstream-mount-check")  # Every listing verifies the mount.
 
 
+def sync_model(path: Path) -> None:
+    """Sync a model that a trainer has written, and the directory entries that lead to it."""
+    sync_tree(path)
+    sync_entry(path)
+
+
 def sync_entry(path: Path) -> None:
     """Sync the directory entries that lead to `path`."""
     sync_ancestors(str(path.parent.resolve() / path.name), "/")

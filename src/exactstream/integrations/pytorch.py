@@ -6,22 +6,16 @@ from collections.abc import Callable, Iterator, MutableMapping
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from functools import cache
-from typing import Any, TypedDict
+from typing import Any
 
 import torch
 from torch.distributed.device_mesh import DeviceMesh
 
 from exactstream.batch import CollateWrapper, MicrobatchCollator
 from exactstream.errors import ConfigurationError
+from exactstream.integrations.trainer_state import MeshPosition
 
 _RELAXED_CAPTURE_MODE = 2  # CU_STREAM_CAPTURE_MODE_RELAXED
-
-
-class MeshPosition(TypedDict):
-    rank: int
-    world_size: int
-    replica_index: int
-    replica_count: int
 
 
 def get_mesh_position(mesh: DeviceMesh, *data_parallel_dimensions: str) -> MeshPosition:

@@ -21,10 +21,10 @@ from exactstream.integrations.fixed_microbatches import (
     get_packing,
     get_sample_length,
 )
-from exactstream.integrations.pytorch import MeshPosition, pin_results
+from exactstream.integrations.pytorch import pin_results
 from exactstream.integrations.torchtitan_checkpoints import TorchtitanCheckpoints
 from exactstream.integrations.torchtitan_steps import TorchtitanSteps
-from exactstream.integrations.trainer_state import has_fragments
+from exactstream.integrations.trainer_state import MeshPosition, has_fragments
 from exactstream.loader import Loader
 from exactstream.order.packing import PackedSequence
 from exactstream.order.token_fields import IGNORED_LABEL
@@ -66,7 +66,8 @@ class PackedDataLoader(BaseDataLoader):  # type: ignore[misc]
         self._length = get_packing(self.loader).sequence_length
         check_position(self.loader, {k: v for k, v in arguments.items() if k != "elastic"})
         shape, has_peers = self._choose_shape(token_count), arguments.get("world_size", 1) > 1
-        self._reader = MicrobatchReader(self.loader, *shape, gathers_fields=has_peers)
+        gather_values = _gather_values if has_peers else None
+        self._reader = MicrobatchReader(self.loader, *shape, gather_values=gather_values)
 
     def __iter__(self) -> Iterator[TokenizedTrainingMicrobatch]:
         return self
@@ -231,12 +232,17 @@ def _collate_sequences(sequences: list[PackedSequence]) -> dict[str, torch.Tenso
     return {name: tensor.flatten() for name, tensor in tensors.items()}
 
 
+def _gather_values(value: Any) -> list[Any]:
+    values = [value] * distributed.get_world_size()
+    distributed.all_gather_object(values, value)
+    return values
+
+
 def gather_position(rank: int) -> MeshPosition:
     """Return the position in the default process group. torchtitan passes only the job's rank."""
     ranks, process_index = [rank], 0
     if distributed.is_initialized():
-        ranks, process_index = ranks * distributed.get_world_size(), distributed.get_rank()
-        distributed.all_gather_object(ranks, rank)
+        ranks, process_index = _gather_values(rank), distributed.get_rank()
     distinct_ranks = sorted(set(ranks))
     return MeshPosition(
         rank=distinct_ranks.index(rank),

@@ -10,8 +10,6 @@ from collections.abc import Callable, Mapping, Sequence
 from contextlib import ExitStack
 from typing import Any, NotRequired, TypedDict, TypeVar, cast
 
-from torch import distributed
-
 from exactstream.checkpoint.history import read_entry
 from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.records import CheckpointEntry, LogRecord
@@ -25,10 +23,20 @@ from exactstream.errors import (
 )
 from exactstream.integrations.saved_models import SavedModel, find_saved_model, record_saved_model
 from exactstream.loader import Loader
+from exactstream.runtime.environment import find_torch_distributed
 from exactstream.runtime.state_dict import create_state_dict, get_checkpoint_id
 from exactstream.storage import Store
 
 Result = TypeVar("Result")
+
+
+class MeshPosition(TypedDict):
+    """The arguments of `Loader` that follow from a process's position in a device mesh."""
+
+    rank: int
+    world_size: int
+    replica_index: int
+    replica_count: int
 
 
 class PlateauState(TypedDict):
@@ -70,8 +78,11 @@ class DiscardedModelError(WrongModelError, RolledBackError):
 
 
 def run_in_first_process(function: Callable[[], Result]) -> Result:
-    """Call `function` in process 0. Every process calls this, and gets its result or exception."""
-    if not distributed.is_initialized():
+    """Call `function` in process 0. Every process calls this, and gets its result or exception.
+
+    Without a PyTorch process group, each process calls `function` itself.
+    """
+    if (distributed := find_torch_distributed()) is None:
         return function()
     outcome: list[Any] = [None, None]
     if distributed.get_rank() == 0:
@@ -105,6 +116,13 @@ def open_training_loader(
             )
         cleanup.pop_all()
     return loader
+
+
+def check_resumable(loader: Loader, class_name: str) -> None:
+    """Raise `ConfigurationError` unless a new checkpointer can resume and save `loader`."""
+    if loader.get_metrics().startup_seconds is not None:
+        raise ConfigurationError(f"create the {class_name} before the first batch")
+    loader.state_dict()  # Raises now, not at the first save, if the loader cannot save.
 
 
 def has_fragments(loader: Loader) -> bool:

@@ -34,6 +34,12 @@ def find_jax_client() -> Any:
     return getattr(state, "client", None)
 
 
+def find_ray_context() -> Any:
+    """Return the context of a Ray Train worker, if any. The public accessor raises or warns."""
+    module = sys.modules.get("ray.train.v2._internal.execution.context")
+    return getattr(module, "_train_context", None)
+
+
 def find_group_position() -> tuple[int, int] | None:
     """Return the rank and world size in the default PyTorch group, or among several JAX processes.
 
@@ -63,6 +69,8 @@ def detect_rank() -> tuple[int, int]:
     """Return this process's rank and the world size."""
     if position := find_group_position():
         return position
+    if context := find_ray_context():
+        return context.get_world_rank(), context.get_world_size()
     if "RANK" in os.environ or os.environ.get("WORLD_SIZE", "1") != "1":
         return _read_integer("RANK"), _read_integer("WORLD_SIZE")
     for rank_name, size_name in _LAUNCHER_VARIABLES:
@@ -114,6 +122,8 @@ def detect_run_id() -> str:
     """Return text that is the same on all workers of a launch. Safety does not depend on it."""
     if run_id := os.environ.get("EXACTSTREAM_RUN_ID") or os.environ.get("TORCHELASTIC_RUN_ID"):
         return run_id
+    if context := find_ray_context():
+        return f"ray-{context.train_run_context.run_id}"
     # With RANK set, the workers may belong to several Slurm jobs.
     if "SLURM_JOB_ID" in os.environ and "RANK" not in os.environ:
         job_id = os.environ.get("SLURM_ARRAY_JOB_ID", os.environ["SLURM_JOB_ID"])
