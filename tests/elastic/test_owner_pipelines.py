@@ -139,7 +139,7 @@ def test_outage_of_the_read_ahead_fails_no_ownership(create_job, remote_index, f
     job.train(150)
     wait_until(lambda: workers[0].loader.get_metrics().prefetched_row_count >= 400)
     # That count includes later blocks, which can arrive before those of the next 100 steps.
-    pipelines = workers[0].loader._run.owners._group._pipelines
+    pipelines = workers[0].loader._run.owners._group._group._pipelines
     wait_until(lambda: max(p._built_item for p in pipelines.values()) >= 2 * (150 + 100 + 4))
     with inject_outage(fault_proxy, "reset"):
         job.train(100)
