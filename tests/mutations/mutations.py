@@ -69,7 +69,7 @@ MUTATIONS = [
         "            if len(pending.reports) < self._settings.worker_count:\n",
         _SIMULATION_TEST,
         "the reporting workers|unconsumed positions|did not call save_checkpoint|listed bad rows"
-        "|is outside split",
+        "|is outside split|a refused checkpoint was stored",
     ),
     Mutation(
         "drop_fencing",

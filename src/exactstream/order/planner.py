@@ -252,6 +252,7 @@ class Planner:
         self._change_phase(transition)
         # Only these sources lacked an item in this round, and a tail has all of its items.
         is_ready = has_only_tails and self._settings.is_mixture and phase.order_version > 1
+        is_ready &= not self.weight_queue.list_pending(self.phase)  # It may start in this round.
         if self.sends_early_changes and is_ready and not self._schedule.stale_tails:
             stop_round = self._schedule.stop_round
             if stop_round is not None and stop_round <= request.round_index + 1:
