@@ -50,7 +50,12 @@ def test_all_ranks_get_the_same_checkpoint_with_the_metadata_of_rank_0(arguments
 
 
 @pytest.mark.parametrize("oldest_fails", [False, True])
-def test_a_save_blocks_while_64_checkpoints_are_pending(arguments, oldest_fails):
+@pytest.mark.parametrize(("count", "overdue_seconds"), [(64, 0), (256, 1000)])
+def test_a_save_blocks_while_too_many_checkpoints_are_pending(
+    arguments, monkeypatch, oldest_fails, count, overdue_seconds
+):
+    monkeypatch.setattr("exactstream.runtime.saver._MAX_PENDING_SECONDS", overdue_seconds)
+
     def save_next_step(**options):
         next(loader)
         return save_progress(loader, **options)
@@ -60,7 +65,7 @@ def test_a_save_blocks_while_64_checkpoints_are_pending(arguments, oldest_fails)
         ThreadPoolExecutor(1) as executor,
     ):
         futures = [save_next_step(commit_after=(dependency := Future()))]
-        futures += [save_next_step() for _ in range(63)]
+        futures += [save_next_step() for _ in range(count - 1)]
         blocked_call = executor.submit(save_next_step)
         try:
             with pytest.raises(TimeoutError):
@@ -69,7 +74,7 @@ def test_a_save_blocks_while_64_checkpoints_are_pending(arguments, oldest_fails)
             dependency.set_exception(OSError()) if oldest_fails else dependency.set_result(None)
         futures.append(blocked_call.result())
     assert isinstance(futures[0].exception(), CheckpointError) == oldest_fails
-    assert [future.result().step for future in futures[1:]] == list(range(2, 66))
+    assert [future.result().step for future in futures[1:]] == list(range(2, count + 2))
 
 
 def test_after_batch_excludes_the_batches_read_ahead(arguments):

@@ -71,7 +71,8 @@ class PendingObjects(dict[str, bytes]):
             if not store.create_object(name, self[name]):
                 raise StorageError(f"{store.location}/{name} already exists with other content")
 
-        map_requests(create_object, list(self), is_concurrent=store.has_high_latency)
+        is_concurrent = store.has_high_latency  # A group commit writes them all in one round trip.
+        map_requests(create_object, list(self), is_concurrent=is_concurrent, max_thread_count=128)
 
 
 def read_referenced_object(store: Store, reference: ObjectReference, value_type: type[T]) -> T:

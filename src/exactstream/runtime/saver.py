@@ -26,7 +26,10 @@ from exactstream.pipeline.step_queue import ResumeBlocks
 from exactstream.threads import DaemonThreadPool, disable_wakeup_preemption
 
 _MAX_CONSECUTIVE_FAILURES = 3
-_MAX_PENDING_COUNT = 64  # Two commits save them all, before the checkpoint of a preemption.
+# Two commits save them all, before the checkpoint of a preemption. A store that keeps up with fast
+# steps may have the second count pending, as long as none has been for `_MAX_PENDING_SECONDS`.
+_MAX_PENDING_COUNTS = (64, 256)
+_MAX_PENDING_SECONDS = 2.0
 _REPORT_POLL_SECONDS = 0.001
 _RESUME_BLOCKS_COUNT = 32  # A pipeline sends up to 12 ahead of the consumer.
 
@@ -117,7 +120,7 @@ class CheckpointSaver:
         self._requests: dict[_RequestKey, _SaveRequest] = {}
         self._last_request: _SaveRequest | None = None
         self._last_report: tuple[_RequestKey, StepBoundary] | None = None
-        self._recent_futures: deque[Future[Checkpoint]] = deque(maxlen=_MAX_PENDING_COUNT)
+        self._recent_requests: deque[_SaveRequest] = deque()  # From the oldest pending one on.
         # Outcomes are counted in call order, although a refusal can overtake an earlier commit.
         self._uncounted_outcomes: dict[_RequestKey, CheckpointEntry | Exception | None] = {}
         self._consecutive_failures: list[Exception] = []
@@ -152,15 +155,14 @@ class CheckpointSaver:
             )
         if self._last_request and self._last_request.sender is sender:
             _check_order(self._last_request.boundary, boundary)
-        if len(futures := self._recent_futures) == _MAX_PENDING_COUNT and not futures[0].done():
-            wait([futures[0]])
+        self._limit_pending_requests()
         future = self._spare_futures.pop() if self._spare_futures else _ObservableFuture()
         request = _SaveRequest(
             sender, boundary, reference, metadata_json, commit_after, time.monotonic(), future
         )
         self._unreported_requests.put(request)  # First: only a queued request gets an outcome.
         self._last_request = request
-        self._recent_futures.append(future)
+        self._recent_requests.append(request)
         return future
 
     def finish_checkpoint(
@@ -194,7 +196,7 @@ class CheckpointSaver:
 
     def wait_for_outcomes(self, timeout_seconds: float | None) -> BaseException | None:
         """Wait for all checkpoints. Return the last one's error if nobody has seen it."""
-        wait(list(self._recent_futures), timeout_seconds)
+        wait([request.future for request in list(self._recent_requests)], timeout_seconds)
         if (request := self._last_request) is None or request.future.is_observed:
             return None
         if request.future.done():
@@ -212,6 +214,15 @@ class CheckpointSaver:
     def close(self) -> None:
         """End the threads after their queued tasks, which resolve the remaining futures."""
         self._unreported_requests.put(None)
+
+    def _limit_pending_requests(self) -> None:
+        requests, overdue_time = self._recent_requests, time.monotonic() - _MAX_PENDING_SECONDS
+        while requests:
+            if not (oldest := requests[0]).future.done():
+                if len(requests) < _MAX_PENDING_COUNTS[oldest.start_time > overdue_time]:
+                    return
+                wait([oldest.future])
+            requests.popleft()
 
     def _abandon_requests(self) -> None:
         for key in list(self._requests):
