@@ -81,9 +81,9 @@ class Job:
     _steps: dict[int, np.ndarray] = field(default_factory=dict)
     _saved_step: int = 0
 
-    def create_checkpoint(self, step: int = 20) -> None:
+    def create_checkpoint(self, step: int = 20, megabyte_seconds: float = 0) -> None:
         launch = Launch(step, 4, step_seconds=0, checkpoint_interval=step, store=_UNLIMITED)
-        self.run_launch(launch)
+        self.run_launch(replace(launch, megabyte_seconds=megabyte_seconds))
 
     def run_launch(self, launch: Launch) -> dict[str, float]:
         """Return the launch's figures. Its times count from the end of the workers' imports."""

@@ -39,8 +39,11 @@ def measure_sources(source_count: int, runner: Runner) -> dict[str, dict]:
 
 def measure_books(corpus: Corpus, weight: float, step: int, runner: Runner) -> dict[str, dict]:
     settings = JobSettings([(LONG_ROWS, 100 - weight), (corpus, weight)], 512, is_packed=True)
-    launch = Launch(10, megabyte_seconds=GPT2_MEGABYTE_SECONDS)
-    return measure_resumes(settings, {"resume": launch, "next resume": launch}, runner, step)
+    launch, job = Launch(10, megabyte_seconds=GPT2_MEGABYTE_SECONDS), runner.create_job(settings)
+    job.create_checkpoint(step, GPT2_MEGABYTE_SECONDS / 25)
+    figures = {name: job.run_launch(launch) for name in ("resume", "next resume")}
+    job.check_exactness()
+    return figures
 
 
 def _create_books(row_count: int, book_count: int, megabytes: int) -> Corpus:
@@ -53,6 +56,7 @@ CASES = {
         f"books-{size}mb": partial(measure_books, _create_books(3000, 8, size), 2, 160)
         for size in (10, 30, 100)
     },
+    "no-books": partial(measure_books, _create_books(3000, 0, 0), 2, 160),
     "only-books": partial(measure_books, _create_books(24, 24, 10), 0.4, 20),
     "expensive-rows": partial(
         measure_resumes, JobSettings([(WEB, 1)], 2), {"resume": Launch(2, 1, row_seconds=0.25)}

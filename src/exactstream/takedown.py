@@ -81,8 +81,8 @@ def remove_copies(
         index_location: The index that holds the copies.
         paths: Whole files, as in `excluded_paths`.
         row_ids: Single rows, as in `excluded_row_ids`.
-        checkpoint_locations: These lose the rows' bad-row messages, the row caches of checkpoint
-            format 2, and the error messages in the status of failed runs. Their jobs then also
+        checkpoint_locations: These lose the rows' bad-row messages, all saved rows and
+            tokens, and the error messages in the status of failed runs. Their jobs then also
             refuse the rows in any other index.
         fingerprint: The build to which `row_ids` refer, and to which `paths` are limited. By
             default, `paths` cover the latest build, all that it replaced, and those that failed.

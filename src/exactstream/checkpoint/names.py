@@ -18,6 +18,7 @@ SAMPLE_DIRECTORY = "run-samples"
 SAVED_MODEL_DIRECTORY = "saved-models"
 STEP_LOG_DIRECTORY = "step-log"
 LAUNCH_DIRECTORY = "launches"
+LONG_ROW_DIRECTORY = "long-rows"
 ROOT_BUNDLE_DIRECTORY = "index-roots"
 FENCE_REQUEST_DIRECTORY = "fence-requests"
 WEIGHT_DIRECTORY = "weights"
@@ -72,6 +73,8 @@ def is_own_name(name: str) -> bool:
     directory = name.removeprefix(REDACTED_PREFIX).partition("/")[0]
     if directory == ROW_CACHE_DIRECTORY:
         return re.fullmatch(rf"{directory}/(heads|rows)/[0-9]+-[0-9a-f-]+", name) is not None
+    if directory == LONG_ROW_DIRECTORY:
+        return re.fullmatch(rf"{directory}/[0-9a-f]{{32}}/[0-9]+-[0-9]+", name) is not None
     if directory == STEP_LOG_DIRECTORY:
         return re.fullmatch(rf"{directory}/[0-9]+-[0-9a-f]+/([0-9]{{12}}|index)", name) is not None
     if directory in (MANIFEST_DIRECTORY, BAD_ROW_DIRECTORY, SETTINGS_DIRECTORY):

@@ -19,6 +19,7 @@ from exactstream.checkpoint.bad_rows import (
     is_marked_as_lost,
 )
 from exactstream.checkpoint.encoding import compute_checksum, encode_object, read_object
+from exactstream.checkpoint.long_rows import list_long_rows
 from exactstream.checkpoint.status import RunStatus
 from exactstream.errors import DamagedCheckpointError
 from exactstream.order.state import BadRow
@@ -42,7 +43,7 @@ class Redaction(NamedTuple):
 
 
 def redact_location(store: Store, is_erased: Callable[[BadRow], bool]) -> Redaction:
-    """Erase the selected bad rows' messages, all row caches, and all runs' final error messages.
+    """Erase the selected bad rows' messages, all saved rows, and all runs' final error messages.
 
     The last two do not record which rows they hold. The caller excludes other redactions.
 
@@ -64,7 +65,8 @@ def redact_location(store: Store, is_erased: Callable[[BadRow], bool]) -> Redact
             return Redaction([], [])
 
     errors: list[str] = []
-    cache_names = delete_row_caches(store)
+    store.delete_objects(long_row_names := list_long_rows(store))
+    cache_names = [*delete_row_caches(store), *long_row_names]
     directories = (
         names.BAD_ROW_DIRECTORY,
         names.REDACTED_PREFIX,
@@ -82,7 +84,11 @@ def redact_location(store: Store, is_erased: Callable[[BadRow], bool]) -> Redact
         )
     return Redaction(
         [*cache_names, *(name for result in results for name in result.changed_names)],
-        [f"{names.ROW_CACHE_DIRECTORY}/", *(name for r in results for name in r.prefixes)],
+        [
+            f"{names.ROW_CACHE_DIRECTORY}/",
+            f"{names.LONG_ROW_DIRECTORY}/",
+            *(name for r in results for name in r.prefixes),
+        ],
     )
 
 

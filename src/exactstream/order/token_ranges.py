@@ -70,6 +70,10 @@ class TokenRangeTable:
         if records:
             self._records[source_index] = np.array(records, np.int64)
 
+    def list_ranges(self) -> IntArray:
+        """Return the start, stop, length and checksum of each range."""
+        return np.concatenate([np.empty((0, 5), np.int64), *self._records.values()])[:, 1:]
+
     def find_ranges(self, queue_ids: IntArray, indices: IntArray) -> tuple[IntArray, IntArray]:
         """Return which pairs have a range, and the start, stop, length and checksum of each."""
         if (records := self._sorted_records) is None:

@@ -349,6 +349,8 @@ class Pipeline:
             step = sequencer.builder.steps.popleft()
             if not self._step_count or step.is_last_in_epoch:  # The metrics then include its reads.
                 self._publish_status(*self._scheduler.measure_prefetch())
+            if self._processor.long_rows:
+                self._processor.long_rows.save_started_rows(step.boundary)
             item_count = len(step.rows)
             byte_count = int(item_count * item_bytes)
             self._unreleased_steps.append((step.boundary, step.global_item_count))

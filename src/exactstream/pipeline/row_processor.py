@@ -32,6 +32,7 @@ from exactstream.order.state import (
 )
 from exactstream.order.token_rows import NO_TOKENS, TokenRows
 from exactstream.pipeline.confirmation_gate import ConfirmationGate, FailureGroup
+from exactstream.pipeline.long_rows import LongRows
 from exactstream.pipeline.scheduler import Scheduler, TaskResult
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.reading.memory import estimate_object_bytes
@@ -66,6 +67,7 @@ class _StartedTask:
     seconds: float = 0.0
     call_seconds: list[float] = field(default_factory=list)  # Of those that the pool runs.
     stored_tokens: TokenRows | None = None  # For the rows that are packed without decoding.
+    saved_tokens: dict[int, Any] = field(default_factory=dict)  # By offset. See `LongRows`.
     # For consecutive parts of `offsets`.
     results: list[TransformResult | Future[TransformResult]] = field(default_factory=list)
 
@@ -170,6 +172,9 @@ class RowProcessor:
         self.gate = ConfirmationGate[_EvaluatedTask](
             self, send_event, () if has_context else recurring
         )
+        self.long_rows: LongRows | None = None
+        if pool and settings.packing and pipeline.checkpoint_location:
+            self.long_rows = LongRows(pipeline, scheduler.sequencer)
         self._needs_confirmation = pipeline.has_peers
         self._lists_as_numpy = pipeline.lists_as_numpy
         self._source_row_counts = np.zeros(len(names), np.int64)
@@ -208,6 +213,10 @@ class RowProcessor:
             pool.record_demand(self._growth_trigger, self._scheduler.count_spare_steps())
         start_time = time.monotonic()
         started, rows = self._decode_rows(task)
+        if self.long_rows and (saved := self.long_rows.load_rows(task, started.offsets, rows)):
+            started.saved_tokens = {started.offsets.item(i): saved[i] for i in saved}
+            started.offsets = np.delete(started.offsets, list(saved))
+            rows = [row for index, row in enumerate(rows) if index not in saved]
         if pool is None or not rows:
             started.results.append((rows, {}))
         elif not pool.size:
@@ -352,6 +361,11 @@ class RowProcessor:
             for offset in started.offsets.tolist():
                 if isinstance(task.rows[CODEC][offset], TokenLayout) and values[offset] is not None:
                     values[offset] = remove_separator(values[offset], self._separator)
+        if self.long_rows:
+            seconds = max(started.seconds, sum(started.call_seconds))
+            self.long_rows.add_results(task, started.offsets, values, seconds)
+        for offset, tokens in started.saved_tokens.items():
+            values[offset] = tokens
         self._complete_later_parts(task, values, bad_rows, filtered)
         skipped = SkippedRows(
             task.excluded_offsets,

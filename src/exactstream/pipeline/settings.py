@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from msgspec import structs
@@ -30,6 +30,7 @@ class PipelineSettings:
     split_ids: tuple[int, ...] | None = None
     starting_split_count: int = 0  # As in `Grant`.
     first_item_number: int | None = None  # The position of its state, if it sends `SlotReport`s.
+    checkpoint_location: str = field(default="", repr=False)  # If it may write. See `LongRows`.
 
     @property
     def has_peers(self) -> bool:

@@ -113,6 +113,7 @@ class LoaderResources:
                 options.lists_as_numpy,
                 topology.replica_count,
                 first_item_number=0 if saves_checkpoints else None,
+                checkpoint_location=writable_store.unredacted_location if writable_store else "",
             )
             self.batch_format = BatchFormat.from_arguments(
                 collate, balance, create_padding_item(balance, job.packing)

@@ -43,7 +43,7 @@ def create_replay_pipeline(
             indexes[source.name] = snapshot._replace(read_options=read_options).open_index(options)
             own_index.stores += indexes[source.name].stores  # The loader closes them.
     job = replace(job, sources=sources)
-    return dataclasses.replace(pipeline, job=job, indexes=indexes)
+    return dataclasses.replace(pipeline, job=job, indexes=indexes, checkpoint_location="")
 
 
 class SkipReplay:

@@ -1,0 +1,121 @@
+"""A resume reads the tokens of a long row at a cursor, instead of transforming the row again."""
+
+import operator
+import shutil
+from itertools import islice
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from exactstream import Loader, LoaderOptions, PackingOptions, TransformOptions, remove_copies
+from exactstream.checkpoint.long_rows import delete_delivered_rows
+from exactstream.pipeline import long_rows
+from exactstream.storage import open_store
+from tests.support.loader_jobs import create_corpus
+
+ROW_COUNT, ROW_LENGTH, SPLIT_COUNT = 9, 1000, 4
+
+
+class Job:
+    """Each split has two rows of 100 sequences. The tail divides the ninth among all splits."""
+
+    def __init__(self, directory):
+        self.index_location = create_corpus(directory, ROW_COUNT)
+        self.location = directory / "checkpoints"
+        self.first_token, self.has_fields, self.row_ids = 0, False, []
+
+    def tokenize_row(self, row):
+        self.row_ids.append(row["id"])
+        tokens = self.first_token + row["id"] * ROW_LENGTH + np.arange(ROW_LENGTH)
+        return {"input_ids": tokens, "weights": tokens / 2} if self.has_fields else tokens
+
+    def list_objects(self):
+        return sorted(self.location.glob("long-rows/*/[0-9]*"))
+
+    def run_steps(self, count, *, elastic=False, **arguments):
+        """Return the steps' sequences, and save a checkpoint after them."""
+        self.row_ids.clear()
+        options = LoaderOptions(transform=TransformOptions(process_count=0))
+        with Loader(
+            self.index_location,
+            global_batch_size=SPLIT_COUNT,
+            split_count=SPLIT_COUNT,
+            transform=self.tokenize_row,
+            packing=PackingOptions(10, None),
+            options=options,
+            elastic=elastic,
+            **{"checkpoint_location": self.location, "prefetch_rows": 0} | arguments,
+        ) as loader:
+            if elastic:
+                step = loader.resumed_checkpoint.step if loader.resumed_checkpoint else 0
+                loader.join_group(group_id=step, rank=0, world_size=1, step=step)
+            batches = list(islice(loader, count))
+            if arguments.get("checkpoint_location", True):
+                loader.save_checkpoint(after_batch=batches[-1]).result()
+        rows = (row for batch in batches for row in batch.rows)
+        return [(row.token_ids.tolist(), repr(row.fields)) for row in rows]
+
+
+@pytest.fixture
+def job(tmp_path, monkeypatch):
+    for name in ("_MIN_ROW_BYTES", "_MIN_TOKEN_COUNT", "_MIN_TRANSFORM_SECONDS"):
+        monkeypatch.setattr(long_rows, name, 0)
+    thread = SimpleNamespace(submit_task=operator.call)  # A row is saved before its step is output.
+    monkeypatch.setattr(long_rows, "DaemonThreadPool", lambda *_, **__: thread)
+    monkeypatch.setattr(long_rows, "_DELETING_PIPELINE_COUNT", 0)
+    monkeypatch.setattr("exactstream.transform.probes._MAX_LONG_SAMPLE_BYTES", 0)
+    return Job(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("first_token", "has_fields", "elastic"),
+    [(0, False, False), (-5, False, False), (70_000, True, False), (0, False, True)],
+)
+def test_resume_transforms_no_row_at_a_cursor(job, first_token, has_fields, elastic):
+    job.first_token, job.has_fields = first_token, has_fields
+    expected = job.run_steps(20, checkpoint_location=None)
+    sequences = job.run_steps(10, elastic=elastic)
+    started_ids = {(tokens[0] - first_token) // ROW_LENGTH for tokens, _ in sequences}
+    assert sequences + job.run_steps(10, elastic=elastic) == expected
+    assert len(started_ids) == SPLIT_COUNT
+    assert started_ids.isdisjoint(job.row_ids)
+
+
+def test_resume_in_a_tail_does_not_transform_the_divided_row(job):
+    expected = job.run_steps(220, checkpoint_location=None)
+    assert job.run_steps(210) + job.run_steps(10) == expected
+    assert not job.row_ids
+
+
+def test_damaged_and_exchanged_objects_are_ignored(job):
+    expected = job.run_steps(20, checkpoint_location=None)
+    sequences = job.run_steps(10)
+    intact, exchanged, truncated, changed = job.list_objects()
+    shutil.copy(intact, exchanged)
+    truncated.write_bytes(truncated.read_bytes()[:5])
+    changed.write_bytes(changed.read_bytes().replace(b"<u2", b"<f2"))
+    assert sequences + job.run_steps(10) == expected
+    assert len(job.row_ids) == 3
+
+
+def test_new_transform_version_gets_no_saved_tokens(job):
+    job.run_steps(10)
+    job.first_token = 10**6
+    sequences = job.run_steps(10, transform_version="2", accepted_transform_versions=[None])
+    assert min(min(tokens) for tokens, _ in sequences) >= 10**6
+
+
+def test_only_delivered_rows_are_deleted_until_a_takedown(job):
+    job.run_steps(10)
+    first_objects = job.list_objects()
+    job.run_steps(110, checkpoint_location=(other := job.location.with_name("other")))
+    shutil.copytree(other / "long-rows", job.location / "long-rows", dirs_exist_ok=True)
+    delete_delivered_rows(open_store(job.location))
+    assert len(job.list_objects()) == 2 * SPLIT_COUNT  # Half of them start after the checkpoint.
+    job.run_steps(100)
+    delete_delivered_rows(open_store(job.location))
+    assert len(job.list_objects()) == SPLIT_COUNT
+    assert set(first_objects).isdisjoint(job.list_objects())
+    remove_copies(job.index_location, row_ids=[0], checkpoint_locations=[job.location])
+    assert not job.list_objects()
