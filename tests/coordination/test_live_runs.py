@@ -201,6 +201,26 @@ def test_replacement_logs_the_remedy_and_joins_the_next_launch(arguments, start_
     assert caplog.text.count("A replacement cannot join") == 1
 
 
+def test_replacement_fails_if_the_run_continues_without_its_rank(arguments, start_worker):
+    arguments |= {"world_size": 2, "epoch_count": None, "global_batch_size": 2}
+    program = """
+        import time
+        loader = Loader(**arguments)
+        print(next(loader).step, flush=True)
+        for batch in loader:
+            time.sleep(0.2)
+    """
+    workers = [start_worker(program, rank=rank) for rank in range(2)]
+    assert [int(worker.stdout.readline()) for worker in workers] == [0, 0]
+    workers[1].close()
+    options = LoaderOptions(timeouts=TimeoutOptions(launch_error_seconds=0.1))
+    with (
+        closing(Loader(**arguments, rank=1, options=options)) as replacement,
+        pytest.raises(CoordinationError, match=r"continues without this rank.*elastic=True"),
+    ):
+        next(replacement)
+
+
 def test_replacement_with_the_run_id_fails_and_names_the_option(
     arguments, start_worker, monkeypatch
 ):

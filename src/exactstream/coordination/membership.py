@@ -190,8 +190,11 @@ class Membership:
         if (member := self.members.get(join.worker)) and member.nonce != join.nonce:
             name = self._settings.describe_workers([join.worker])
             is_lost = not (member.channel.connection or member.leave)
-            suffix = f", which has disconnected. {REPLACEMENT_REMEDY}" if is_lost else ""
-            raise CoordinationError(f"{name} is already claimed by another process{suffix}")
+            step = self.members[0].heartbeat.step if 0 in self.members else 0
+            suffix = f", which has disconnected. Rank 0 is at step {step}. {REPLACEMENT_REMEDY}"
+            raise CoordinationError(
+                f"{name} is already claimed by another process{suffix * is_lost}"
+            )
 
     def _take_members(self, workers: list[int]) -> list[Member]:
         for worker in workers:

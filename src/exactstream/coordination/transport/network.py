@@ -39,6 +39,7 @@ _ERROR_LEAVE_SECONDS = 0.5
 _CLOSING_HEARTBEAT_DELAYS_SECONDS = (0.05, 0.6)
 _TEARDOWN_SECONDS = 5.0  # Closing the event loop waits for every task and name lookup.
 _WARNING_SECONDS = 30.0
+_CONTINUED_STEP_COUNT = 3  # Rank 0 of a lock-step job can take one more step after a loss.
 
 logger = logging.getLogger(__name__)
 
@@ -99,7 +100,8 @@ class NetworkThread:
             self.session, settings.worker_count, self._loop, self._create_connection
         )
         self._host: CoordinatorHost | None = None
-        self._has_warned = self._is_replacement = False
+        self._has_warned = False
+        self._replacement_time, self._late_problems = math.inf, set[str]()
         self._finished = asyncio.Event()
         self._close_requests: asyncio.Queue[tuple[Leave, BaseException | None, float]] = (
             asyncio.Queue()
@@ -283,18 +285,32 @@ class NetworkThread:
             self._host.server.check_timers(now)
             self._connect_locally(self._host)
         self._handle_session_change()
-        if not self._is_replacement and self.session.channel.problem.endswith(REPLACEMENT_REMEDY):
-            self._is_replacement, problem = True, self.session.channel.problem
-            if self._has_launch_id:
-                remedy = "Give each new launch another EXACTSTREAM_RUN_ID"
-                self._finish_session(CoordinationError(f"{problem}. {remedy}"))
-            else:  # An early worker of a new launch gets the same answer.
-                logger.warning("%s. This worker waits for the rank 0 of a new launch", problem)
+        problem = self.session.channel.problem
+        if problem.endswith(REPLACEMENT_REMEDY) and not self.session.is_started:
+            self._handle_replacement(problem, now)
         if self.session.is_finished or self._get_wait_seconds(now) <= _WARNING_SECONDS:
             self._has_warned = False
         elif not (self._has_warned or self._is_wait_logged_elsewhere):
             self._has_warned = True
             logger.warning("The run is waiting for %s", self.session.describe_awaited())
+
+    def _handle_replacement(self, problem: str, now: float) -> None:
+        """An early worker of a new launch gets the same answer, while the old run is blocked."""
+        if self._has_launch_id:
+            remedy = "Give each new launch another EXACTSTREAM_RUN_ID"
+            self._finish_session(CoordinationError(f"{problem}. {remedy}"))
+        elif self._replacement_time == math.inf:
+            timeouts = self._options.timeouts
+            self._replacement_time = now + min(
+                timeouts.launch_error_seconds, timeouts.join_seconds / 4
+            )
+            logger.warning("%s. This worker waits for the rank 0 of a new launch", problem)
+        elif now >= self._replacement_time:
+            self._late_problems.add(problem)  # Each names another step.
+            if len(self._late_problems) >= _CONTINUED_STEP_COUNT:
+                self._finish_session(
+                    CoordinationError(f"the run continues without this rank: {problem}")
+                )
 
     @property
     def _is_wait_logged_elsewhere(self) -> bool:
