@@ -16,7 +16,7 @@ from exactstream import (
 )
 from exactstream.checkpoint import bad_row_check, log
 from exactstream.checkpoint.redaction import redact_location
-from exactstream.errors import CheckpointLocationLostError, DamagedCheckpointError
+from exactstream.errors import CheckpointError, CheckpointLocationLostError, DamagedCheckpointError
 from exactstream.storage import open_store
 from tests.coordination.commit_log import commit_step, create_state, start_run
 from tests.support.progress import save_progress
@@ -144,6 +144,33 @@ def test_copy_without_older_bad_rows_is_refused(arguments, tmp_path, remedy):
         (tmp_path / "removed").rename(path)
     else:
         roll_back_to_checkpoint(location, first.checkpoint_id)
+    check_job_finishes(arguments, location)
+
+
+@pytest.mark.parametrize("is_elastic", [False, True])
+def test_long_listing_of_bad_row_objects_precedes_only_the_commit(
+    arguments, tmp_path, monkeypatch, is_elastic
+):
+    def save_step():
+        with Loader(**arguments, elastic=is_elastic) as loader:
+            if is_elastic:
+                step = loader.resumed_checkpoint.step
+                loader.join_group(group_id=0, rank=0, world_size=1, step=step)
+            steps.append((batch := next(loader)).step)
+            return loader.save_checkpoint(after_batch=batch).result()
+
+    location, steps = arguments["checkpoint_location"], []
+    _, second, third = (train_steps(arguments, 10) for _ in range(3))
+    monkeypatch.setattr(bad_row_check, "_MAX_IMMEDIATE_NAME_COUNT", 1)
+    monkeypatch.setattr("exactstream.checkpoint.checkpoint_writer._SEGMENT_CHECK_SECONDS", 1000)
+    (path := location / "bad-rows" / second.checkpoint_id).rename(tmp_path / "removed")
+    with pytest.raises(CheckpointError, match=f"{second.checkpoint_id}.*the word `lost`"):
+        save_step()
+    (tmp_path / "removed").rename(path)
+    assert save_step().step == third.step + 1
+    assert steps == [third.step] * 2
+    entry = log.read_last_record(open_store(location)).latest
+    assert entry.bad_row_object_count == len(list((location / "bad-rows").iterdir()))
     check_job_finishes(arguments, location)
 
 

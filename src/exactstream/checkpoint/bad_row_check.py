@@ -16,6 +16,7 @@ from exactstream.errors import DamagedCheckpointError
 from exactstream.storage import Store
 
 _REMEDY = f"Restore it, or roll back to a checkpoint before the one in its name. {LOSS_REMEDY}"
+_MAX_IMMEDIATE_NAME_COUNT = 2400
 _NAMES_PER_RANGE = 800  # A page has 1,000, so a range with somewhat more still takes one request.
 
 
@@ -24,6 +25,7 @@ class SegmentSummary(NamedTuple):
 
     digest: int = 0
     name_count: int = 0
+    unchecked_entry: CheckpointEntry | None = None  # If set, the other fields await its check.
 
     def add_names(self, segment_names: Collection[str]) -> "SegmentSummary":
         hashes = map(xxhash.xxh32_intdigest, map(str.encode, segment_names))
@@ -39,6 +41,13 @@ def check_last_segment(store: Store, entry: CheckpointEntry) -> None:
             read_segment(store, segment)
         except DamagedCheckpointError as error:
             raise DamagedCheckpointError(f"{error}. {_REMEDY}") from None
+
+
+def defer_long_check(store: Store, entry: CheckpointEntry) -> SegmentSummary:
+    """Like `check_segment_names`, but leave a long listing to the run's `CheckpointWriter`."""
+    if entry.bad_row_object_count > _MAX_IMMEDIATE_NAME_COUNT:
+        return SegmentSummary(unchecked_entry=entry)
+    return check_segment_names(store, entry)
 
 
 def check_segment_names(store: Store, entry: CheckpointEntry) -> SegmentSummary:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from exactstream.checkpoint.bad_row_check import SegmentSummary
+from exactstream.checkpoint.bad_row_check import SegmentSummary, check_segment_names
 from exactstream.checkpoint.bad_rows import BadRowChunk
 from exactstream.checkpoint.encoding import PendingObjects
 from exactstream.checkpoint.log import run_requests
@@ -19,12 +19,15 @@ from exactstream.checkpoint.resume_reader import ResumeReader
 from exactstream.errors import (
     CheckpointLocationLostError,
     CheckpointOutcomeUnknownError,
+    DamagedCheckpointError,
     RunSupersededError,
 )
 from exactstream.order.batch_sizes import find_next_schedule_step
 from exactstream.order.invariants import check_state
 from exactstream.order.state import JobState, get_job_epoch
 from exactstream.storage import Store
+
+_SEGMENT_CHECK_SECONDS = 10.0
 
 
 class CheckpointRequest(NamedTuple):
@@ -64,12 +67,20 @@ class CheckpointWriter:
         self._start = start
         self._world_size = world_size
         self._attempt_count = 0
+        self._segment_check_time = time.monotonic() + _SEGMENT_CHECK_SECONDS
 
     def prepare_commit(self) -> None:
         """Call this first. Afterwards `records.last.latest` is the latest checkpoint."""
         self.records.resolve_append()
+        self._check_segments()
         if not self.records.has_written_hint:  # Otherwise a manifest indicates a partial copy.
             self.records.write_hint()
+
+    def check_fence(self) -> None:
+        """See `RecordWriter.check_fence`. After the first reads, also check the bad rows."""
+        self.records.check_fence()
+        if time.monotonic() > self._segment_check_time:
+            self._check_segments()
 
     def commit_checkpoints(
         self, requests: list[CheckpointRequest], parent: CheckpointEntry | None
@@ -93,6 +104,13 @@ class CheckpointWriter:
             self.records.write_hint()
         return entries
 
+    def _check_segments(self) -> None:
+        if entry := self.segment_summary.unchecked_entry:
+            try:
+                self.segment_summary = check_segment_names(self._store, entry)
+            except DamagedCheckpointError as error:  # This type ends the run on every rank.
+                raise CheckpointLocationLostError(str(error)) from None
+
     def _write_objects(
         self, requests: list[CheckpointRequest], parent: CheckpointEntry | None
     ) -> list[CheckpointEntry]:
@@ -111,7 +129,7 @@ class CheckpointWriter:
             raise
         names = [entry.bad_row_segment.name for entry in entries if entry.bad_row_segment]
         self.changes, self.segment_summary = changes, self.segment_summary.add_names(names)
-        digest, count = self.segment_summary
+        digest, count, _ = self.segment_summary
         return [replace(e, bad_row_name_digest=digest, bad_row_object_count=count) for e in entries]
 
     def _add_objects(

@@ -10,6 +10,7 @@ from exactstream.checkpoint.bad_row_check import (
     SegmentSummary,
     check_last_segment,
     check_segment_names,
+    defer_long_check,
 )
 from exactstream.checkpoint.corpora import CorpusFiles, JobExclusions, check_corpora, pin_sources
 from exactstream.checkpoint.exclusions import extend_exclusions, read_exclusions
@@ -35,14 +36,14 @@ from exactstream.threads import DaemonThreadPool
 
 
 def read_checkpoint_objects(
-    store: Store, entry: CheckpointEntry
+    store: Store, entry: CheckpointEntry, *, may_defer: bool = False
 ) -> tuple[Manifest, SegmentSummary]:
     """Raise `DamagedCheckpointError` if the manifest or a bad-row segment is missing."""
     manifest, _, summary = run_requests(
         store,
         partial(read_manifest, store, entry),
         partial(check_last_segment, store, entry),
-        partial(check_segment_names, store, entry),
+        partial(defer_long_check if may_defer else check_segment_names, store, entry),
     )
     return manifest, summary
 

@@ -164,7 +164,9 @@ class LogUser:
         expired_count = 0
         while (entry := self._select_entry()) is not None:
             try:
-                manifest, self._segment_summary = read_checkpoint_objects(self.store, entry)
+                manifest, self._segment_summary = read_checkpoint_objects(
+                    self.store, entry, may_defer=True
+                )
             except DamagedCheckpointError:
                 # A live run may have expired the checkpoint since its record was read.
                 record = read_last_record(self.store)
@@ -293,7 +295,7 @@ class RunLog(LogUser):
 
     def check_fence(self) -> None:
         """Raise if another writer has appended a record, or if the location is lost."""
-        self._get_writer().records.check_fence()
+        self._get_writer().check_fence()
 
     def _get_writer(self) -> CheckpointWriter:
         assert self._writer, "the run has not started"

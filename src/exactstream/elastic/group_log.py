@@ -120,7 +120,7 @@ class GroupLog(LogUser):
         """Raise `GroupError` unless the newest group is this coordinator's."""
         if self._writer:
             with self._use_writer(self._run_number) as writer:
-                return writer.records.check_fence()
+                return writer.check_fence()
         if self._launch_run_number:
             self._find_log_end()
         raise self._create_group_error()
