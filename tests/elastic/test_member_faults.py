@@ -5,10 +5,11 @@ import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 
-from exactstream import BalanceOptions, list_checkpoints
+from exactstream import BalanceOptions, Loader, list_checkpoints
 from exactstream.elastic.transport.network import ElasticNetwork
 from exactstream.errors import DataError, GroupError
 from exactstream.exchange import peers
@@ -141,3 +142,23 @@ def test_signal_handlers_forks_and_an_exit_without_close(index_location, tmp_pat
     arguments = {"index_location": str(index_location), "checkpoint_location": str(tmp_path)}
     subprocess.run([sys.executable, "-c", program, json.dumps(arguments)], check=True)
     assert [checkpoint.step for checkpoint in list_checkpoints(tmp_path)] == [21]
+
+
+def test_only_the_lowest_member_logs_who_is_missing(index_location, tmp_path):
+    arguments = {"global_batch_size": 16, "checkpoint_location": tmp_path, "elastic": True}
+    with ExitStack() as stack, ThreadPoolExecutor(4) as executor:
+        loaders = [stack.enter_context(Loader(index_location, **arguments)) for _ in range(4)]
+
+        def join_group(rank):
+            loaders[rank].join_group(
+                group_id=0, rank=rank, world_size=4, step=0, timeout_seconds=120
+            )
+
+        futures = [executor.submit(join_group, rank) for rank in range(3)]
+        sessions = [loader._backend.run._session for loader in loaders[:3]]
+        wait_until(lambda: all(session.awaited == "rank 3" for session in sessions))
+        flags = [session.is_wait_logged for session in sessions]
+        join_group(3)
+        for future in futures:
+            future.result()
+    assert flags == [False, True, True]

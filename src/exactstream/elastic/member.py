@@ -72,6 +72,7 @@ class MemberSession:
         final_error: Set once no join can succeed.
         awaited: What the join, or the group's next plan, waits for.
         pong: The leader's last one.
+        is_wait_logged: Whether another member, or the leader, logs `awaited`.
         own_stall: The caller sets what the worker observes.
     """
 
@@ -84,6 +85,7 @@ class MemberSession:
         self.final_error: Exception | None = None
         self.awaited = ""
         self.pong = Pong()
+        self.is_wait_logged = False
         self.own_stall: Stall | None = None
         self._coordinators = CoordinatorLinks(replace(hello, settings=None), transport)
         self._settings = hello.settings
@@ -230,6 +232,7 @@ class MemberSession:
             entry.has_stall |= message.stall is not None
             self.awaited = message.awaited or ("" if is_leader else self.awaited)
             self.pong = message if is_leader else self.pong
+            self.is_wait_logged = message.is_wait_logged or self.pong.stall is not None
         elif is_leader:
             self._obey_leader(message)
 

@@ -238,6 +238,7 @@ class Pong(Message, frozen=True):
     awaited: str = ""  # What the worker's join, or its group's next plan, waits for.
     stall: Stall | None = None  # That of the job.
     is_awaited: bool = False  # Whether a stall may be due to this worker's pipelines.
+    is_wait_logged: bool = False  # Whether another member logs what the join waits for.
 
 
 class ReplayRequiredError(GroupError):

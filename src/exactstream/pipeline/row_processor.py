@@ -32,7 +32,6 @@ from exactstream.order.state import (
 )
 from exactstream.order.token_rows import NO_TOKENS, TokenRows
 from exactstream.pipeline.confirmation_gate import ConfirmationGate, FailureGroup
-from exactstream.pipeline.long_rows import LongRows
 from exactstream.pipeline.scheduler import Scheduler, TaskResult
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.reading.memory import estimate_object_bytes
@@ -172,8 +171,11 @@ class RowProcessor:
         self.gate = ConfirmationGate[_EvaluatedTask](
             self, send_event, () if has_context else recurring
         )
-        self.long_rows: LongRows | None = None
-        if pool and settings.packing and pipeline.checkpoint_location:
+        self.long_rows = None
+        packs_only_tokens = settings.packing and not settings.packing.payload_fields
+        if pool and packs_only_tokens and pipeline.checkpoint_location:
+            from exactstream.pipeline.long_rows import LongRows  # Only this needs checkpoints.
+
             self.long_rows = LongRows(pipeline, scheduler.sequencer)
         self._needs_confirmation = pipeline.has_peers
         self._lists_as_numpy = pipeline.lists_as_numpy

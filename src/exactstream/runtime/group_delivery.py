@@ -150,7 +150,8 @@ class GroupDelivery:
                     raise GroupError(
                         f"{name} waited longer than peer_seconds={max_seconds:g} for {awaited}"
                     )
-                logger.warning("%s has waited %.0f s for %s", name, seconds, awaited)
+                if not self._context.session.is_wait_logged:
+                    logger.warning("%s has waited %.0f s for %s", name, seconds, awaited)
                 warning_seconds *= 4
             start_time = time.monotonic()
             with suppress(Empty):

@@ -314,10 +314,14 @@ class NetworkThread:
 
     @property
     def _is_wait_logged_elsewhere(self) -> bool:
-        """Rank 0 logs who is missing from a launch, and each local leader a missing rank 0."""
-        if self.session.is_started or not self._worker:
-            return False
-        return self.session.channel.is_admitted or self._connector.is_waiting_for_leader
+        """Rank 0 logs who is missing from a launch, and each local leader a missing rank 0.
+
+        The coordinator logs the stalls of a started run.
+        """
+        if self.session.is_started:
+            return self.session.stall is not None and self.session.channel.is_admitted
+        is_answered = self.session.channel.is_admitted or self._connector.is_waiting_for_leader
+        return is_answered and self._worker > 0
 
     def _get_wait_seconds(self, now: float) -> float:
         """Return how long this worker has been waiting for others, to start or in `next()`."""

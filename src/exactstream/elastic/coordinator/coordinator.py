@@ -91,7 +91,7 @@ class GroupCoordinator:
             self.leadership.record_position(message.item_number)
             worker.stall, group = message.stall, self.leadership.group
             if worker.join:
-                link.send_message(Pong(self._joins.describe_awaited(worker.join, now)))
+                link.send_message(self._joins.create_pong(worker.join, now))
             else:
                 link.send_message(group.create_pong(worker) if group else _PONG)
         elif isinstance(message, ServerHeartbeat):

@@ -12,6 +12,7 @@ from exactstream.elastic.messages import (
     Holding,
     JoinFailure,
     ModelPosition,
+    Pong,
     ReplayRequiredError,
     ServerHeartbeat,
 )
@@ -77,6 +78,7 @@ class PendingGroup:
     position: ModelPosition | None = None
     has_requested_host: bool = False
     has_reread_launch: bool = False
+    first_index: int = 0  # The lowest of `joins`, as of `describe_missing`.
     _missing_description: str = ""
     _description_time: float = -math.inf
 
@@ -109,7 +111,7 @@ class PendingGroup:
     def describe_missing(self, now: float) -> str:
         """This takes a pass over the group, and each member asks, so the answer can be stale."""
         if now >= self._description_time + _DESCRIPTION_SECONDS:
-            self._description_time = now
+            self._description_time, self.first_index = now, min(self.joins, default=0)
             missing = set(range(self.member_count)) - self.joins.keys()
             ranks = sorted({index % self.first_join.world_size for index in missing})
             self._missing_description = f"rank{'s' * (len(ranks) > 1)} {format_ranks(ranks):.400}"
@@ -210,7 +212,10 @@ class JoinTable:
         self.complete_groups.pop(group_id, None)
         return self._groups.pop(group_id)
 
-    def describe_awaited(self, join: GroupJoin, now: float) -> str:
+    def create_pong(self, join: GroupJoin, now: float) -> Pong:
         if not (group := self._groups.get(join.group_id)):
-            return "the checkpoint location"
-        return "a coordinator" if group.is_complete else group.describe_missing(now)
+            return Pong("the checkpoint location")
+        if group.is_complete:
+            return Pong("a coordinator")
+        missing = group.describe_missing(now)
+        return Pong(missing, is_wait_logged=_get_member_index(join) > group.first_index)
