@@ -26,7 +26,7 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("cases", nargs="+", choices=CASES, metavar="CASE", help=", ".join(CASES))
     add("--directory", type=Path, help="keeps the store and the logs; default: a temporary one")
-    add("--modes", nargs="+", choices=["static", "elastic"], default=["static"])
+    add("--modes", nargs="*", choices=["static", "elastic"], default=["static"])
     add("--versions", type=Path, nargs="+", default=[], help="other checkouts, run as static jobs")
     add("--repeats", type=int, default=3)
     return parser.parse_args()

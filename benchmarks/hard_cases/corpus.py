@@ -83,7 +83,7 @@ def create_indexes(version_name: str) -> None:
     names = {entry["path"] for entry in open_prefix("complete").list().collect()}
     keys = {name.split()[0] for name in names}
     corpora = [Corpus(*values) for values in json.loads(input())]
-    with ProcessPoolExecutor(8, get_context("spawn")) as pool:
+    with ProcessPoolExecutor(mp_context=get_context("spawn")) as pool:
         futures = [
             pool.submit(_create_index, corpus, version_name, corpus.key in keys)
             for corpus in corpora

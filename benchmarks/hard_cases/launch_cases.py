@@ -3,12 +3,17 @@
 from functools import partial
 
 from benchmarks.hard_cases.corpus import LARGE_BLOCK_BYTES, Corpus
-from benchmarks.hard_cases.job import Runner
+from benchmarks.hard_cases.job import Job, Runner
 from benchmarks.hard_cases.settings import JobSettings, Launch
+from benchmarks.reference_job.proxy import StoreLimits
+from benchmarks.reference_job.store import open_prefix
+from exactstream.threads import map_requests
 
 WEB = Corpus("web", 300_000, 2000, block_bytes=LARGE_BLOCK_BYTES)
 LONG_ROWS = Corpus("long", 50_000, 16_000, block_bytes=LARGE_BLOCK_BYTES)
 GPT2_MEGABYTE_SECONDS = 1.0  # The `tokenizers` library needs 1.0 to 1.3 CPU s.
+
+_history_jobs: dict[int, dict[int, Job]] = {}
 
 
 def measure_resumes(
@@ -46,6 +51,42 @@ def measure_books(corpus: Corpus, weight: float, step: int, runner: Runner) -> d
     return figures
 
 
+def measure_packed_resumes(runner: Runner) -> dict[str, dict]:
+    """The reference job's six sources, with an eighth of its store and of its batch size."""
+    sources = [
+        (Corpus(f"p{n}", 20_000 >> n, 16_000, block_bytes=LARGE_BLOCK_BYTES), weight)
+        for n, weight in enumerate([60, 20, 10, 5, 3, 2])
+    ]
+    store = StoreLimits(700 / 8, 450e6 / 8, 0.03)
+    launches = {
+        f"{count} workers": Launch(20, count, megabyte_seconds=GPT2_MEGABYTE_SECONDS, store=store)
+        for count in (12, 16)
+    }
+    return measure_resumes(JobSettings(sources, 256, is_packed=True), launches, runner)
+
+
+def measure_split_counts(runner: Runner) -> dict[str, dict]:
+    figures = {}
+    for count in (512, 128):
+        settings = JobSettings([(WEB, 1)], split_count=count)
+        figures |= measure_resumes(settings, {f"{count} splits": Launch(20)}, runner)
+    return figures
+
+
+def measure_long_history(runner: Runner) -> dict[str, dict]:
+    """The location gains the bad-row objects of 58,600 checkpoints. The repeats reuse the jobs."""
+    if not (jobs := _history_jobs.setdefault(id(runner), {})):
+        for count in (0, 58_600):
+            jobs[count] = job = runner.create_job(JobSettings([(WEB, 1)], 256))
+            job.create_checkpoint(200)
+            prefix = job.settings.checkpoint_location.split("/", 3)[3]
+            names = [f"bad-rows/{200 * i // count:08d}-1-{i}-abcdef" for i in range(count)]
+            map_requests(partial(open_prefix(prefix).put, file=b""), names, is_concurrent=True)
+            job.create_checkpoint(1)  # Its record counts the new objects.
+    launch = Launch(4, checkpoint_interval=0)
+    return {f"after {count}": job.run_launch(launch) for count, job in jobs.items()}
+
+
 def _create_books(row_count: int, book_count: int, megabytes: int) -> Corpus:
     return Corpus("books", row_count, 16_000, book_count, megabytes * 10**6, LARGE_BLOCK_BYTES)
 
@@ -66,6 +107,9 @@ CASES = {
         JobSettings([(WEB, 1)]),
         {f"{count} workers": Launch(10, count) for count in (12, 32)},
     ),
+    "packed-resume": measure_packed_resumes,
+    "fewer-splits": measure_split_counts,
+    "long-history": measure_long_history,
     "checkpoint-every-step": partial(
         measure_resumes,
         JobSettings([(WEB, 1)], 256),
