@@ -161,11 +161,12 @@ class GlobalArrayBuilder:
 
 
 class _UnpackedRows:
-    """Its lists have each row's ID and value, or None for padding."""
+    """Its lists have each row's ID and value, and then None for padding."""
 
     def __init__(self, padding_row: Any) -> None:
         leaves, self._structure = jax.tree.flatten_with_path(padding_row, is_leaf=_is_list)
         self._padding = {jax.tree_util.keystr(path): np.asarray(leaf) for path, leaf in leaves}
+        self._padding_row = self._structure.unflatten(self._padding.values())
         if not leaves or any(leaf.dtype.kind in "OSUMm" for leaf in self._padding.values()):
             raise ConfigurationError(
                 f"padding_row must be a pytree of numeric arrays or numbers, got {padding_row!r}"
@@ -179,39 +180,56 @@ class _UnpackedRows:
         return [*zip(batch.row_ids, batch.rows, strict=True), *padding]
 
     def stack_rows(self, rows: list[Any]) -> Any:
-        leaves = [self._flatten_row(*row) if row else self._padding.values() for row in rows]
-        columns = zip(self._padding.items(), zip(*leaves, strict=True), strict=True)
-        return self._structure.unflatten(
-            _convert_array(f"row{path}", np.array(column), padding.dtype)
-            for (path, padding), column in columns
-        )
-
-    def _flatten_row(self, row_id: int, row: Any) -> list[NDArray[Any]]:
-        """No message quotes the row, which those of JAX and NumPy would."""
+        real_rows = list(filter(None, rows))
         try:
-            leaves = [np.asarray(leaf) for leaf in self._structure.flatten_up_to(row)]
-        except ValueError:
+            arrays = self._stack_leaves([value for _, value in real_rows]) if real_rows else []
+        except ConfigurationError:
+            for row_id, value in real_rows:  # Only a failure pays for finding its row.
+                try:
+                    self._stack_leaves([value])
+                except ConfigurationError as error:
+                    raise ConfigurationError(f"row ID {row_id}: {error}") from None
+            raise
+        if padding_count := len(rows) - len(real_rows):
+            padding = self._stack_leaves([self._padding_row] * padding_count)
+            arrays = (
+                list(map(np.concatenate, zip(arrays, padding, strict=True))) if arrays else padding
+            )
+        return self._structure.unflatten(arrays)
+
+    def _stack_leaves(self, values: list[Any]) -> list[NDArray[Any]]:
+        try:
+            columns = zip(*map(self._structure.flatten_up_to, values), strict=True)
+            arrays = list(map(np.array, columns))
+        except ValueError:  # Its text can quote the row.
             raise ConfigurationError(
-                f"row ID {row_id} must have the structure of padding_row, {self._structure}, with "
-                "a rectangular array in each leaf. Return that from the transform"
+                f"a row must have the structure of padding_row, {self._structure}, with a "
+                "rectangular array in each leaf. Return that from the transform"
             ) from None
-        for (path, padding), leaf in zip(self._padding.items(), leaves, strict=True):
-            is_integer = leaf.dtype.kind in "iu" and padding.dtype.kind in "iu"
-            is_castable = is_integer or np.can_cast(leaf.dtype, padding.dtype, "same_kind")
-            if leaf.shape != padding.shape or not is_castable:
+        for index, (path, leaf) in enumerate(self._padding.items()):
+            dtype, shape = arrays[index].dtype, arrays[index].shape[1:]
+            is_integer = dtype.kind in "iu" and leaf.dtype.kind in "iu"
+            if shape != leaf.shape or not (
+                is_integer or np.can_cast(dtype, leaf.dtype, "same_kind")
+            ):
                 raise ConfigurationError(
-                    f"row ID {row_id} has {leaf.dtype} of shape {leaf.shape} in row{path}, but "
-                    f"padding_row has {padding.dtype} of shape {padding.shape}. Pad and convert "
-                    "rows in the transform, or use packing"
+                    f"row{path} has {dtype} of shape {shape}, but padding_row has {leaf.dtype} of "
+                    f"shape {leaf.shape}. Pad and convert rows in the transform, or use packing"
                 )
-        return leaves
+            arrays[index] = _convert_array(f"row{path}", arrays[index], leaf.dtype)
+        return arrays
 
 
 class _PackedRows:
     """Its lists have the sequences or fragments of each row of the arrays, or None for padding."""
 
     def __init__(self, loader: Loader) -> None:
-        self._sequence_length = get_packing(loader).sequence_length
+        if (packing := get_packing(loader)).payload_fields:
+            raise ConfigurationError(
+                f"payload_fields={packing.payload_fields} have no fixed shape, because the rows of "
+                "a sequence vary in number. Omit packing, and return them as leaves of each row"
+            )
+        self._sequence_length = packing.sequence_length
         self._row_length = get_sample_length(loader)
         self._reader = MicrobatchReader(loader, 1, self._row_length, gather_values=_gather_values)
 
