@@ -2,6 +2,7 @@
 
 import random
 from collections import deque
+from contextlib import suppress
 from functools import cache
 
 import numpy as np
@@ -13,6 +14,7 @@ from exactstream.elastic import messages
 from exactstream.elastic.messages import Grant, Limit, OwnerOrder, PhaseEnd, PhaseProgress, Window
 from exactstream.elastic.owned_steps import describe_owned_step
 from exactstream.elastic.owner_set import OwnerSet
+from exactstream.errors import TransformError
 from exactstream.order import events
 from exactstream.order.item_changes import ItemRecorder
 from exactstream.order.resume import create_initial_state
@@ -21,6 +23,7 @@ from exactstream.step_log.reports import select_phase_change
 from tests.order.test_against_model import Scenario
 from tests.step_log.test_log_states import LoggedJob
 from tests.support.memory_job import create_results
+from tests.support.row_variants import FILTERED
 from tests.support.sequential_model import MODELS
 
 
@@ -201,6 +204,38 @@ def test_late_ownership_offers_the_logged_items(order_version, is_packed, is_mix
         print("seed", seed)
         if (owner := ScriptedOwner(seed, order_version, is_packed, is_mixture)).log.head_item:
             check_late_ownership(owner)
+
+
+@pytest.mark.parametrize("is_mixture", [False, True], ids=["single", "mixed"])
+@pytest.mark.parametrize("is_packed", [False, True], ids=["rows", "packed"])
+def test_owner_with_another_transform_offers_all_items_or_fails(is_packed, is_mixture):
+    """The leader compares the offers with the log. Nobody would notice a wait."""
+    failure_count = 0
+    for seed in range(30):
+        owner = ScriptedOwner(seed, 4, is_packed, is_mixture)
+        log, generator, job = owner.log, owner.generator, owner.job
+        if log.end_item is None or log.end_item < 2:
+            continue
+        length = generator.choice([FILTERED, FILTERED, 2])
+        job.get_lengths = lambda *key, get_lengths=job.get_lengths, length=length: [
+            length if index % 7 == 5 else n for index, n in enumerate(get_lengths(*key))
+        ]
+        split_ids = sorted(generator.sample(range(log.split_count), -(-log.split_count // 2)))
+        stop_item = log.head_item - log.last_span.follows_end_item
+        owner.owner_set.handle_message(Window(0, 0, stop_item))
+        for index in owner.grant_splits(1, split_ids, 0):
+            owner.send_phase(1, split_ids, index)
+        with suppress(TransformError):
+            failure_count += 1
+            owner.run_until(
+                lambda o=owner, n=stop_item: (
+                    o.get_offered_item() >= n or o.list_messages(messages.OwnerFailure)
+                )
+            )
+            failures = owner.list_messages(messages.OwnerFailure)
+            assert all(failure.error.type_name == "TransformError" for failure in failures)
+            failure_count -= not failures
+    assert failure_count
 
 
 @pytest.fixture

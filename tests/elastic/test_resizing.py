@@ -11,6 +11,7 @@ from exactstream import (
     ElasticBatchSize,
     Loader,
     PackedCollator,
+    PackingOptions,
     Source,
     iterate_bad_rows,
     list_checkpoints,
@@ -259,7 +260,7 @@ def save_with_model(workers):
 def test_checkpoints_commit_although_each_model_save_spans_changes(create_job, batch_size):
     job = create_job(global_batch_size=batch_size)
     workers, saves = job.start_workers(3), []
-    for world_size in (1, 3, 2):
+    for world_size in (1, 2, 3):  # A join would not wait for the report of a worker that leaves.
         job.join_group(workers[:world_size])
         take_row_ids(job, 2)
         saves.append(save_with_model(job.members))
@@ -270,7 +271,7 @@ def test_checkpoints_commit_although_each_model_save_spans_changes(create_job, b
         model_save.set_result(None)
     checkpoints = [{f.result().checkpoint_id for f in futures}.pop() for _, futures in saves]
     saved = list_checkpoints(location)
-    assert [(c.step, c.world_size) for c in saved] == [(2, 1), (4, 3), (6, 2)]
+    assert [(c.step, c.world_size) for c in saved] == [(2, 1), (4, 2), (6, 3)]
     assert [c.parent_id for c in saved] == [None, *checkpoints[:2]]
     job.close()
     job.join_group(job.start_workers(3), 6)
@@ -522,6 +523,26 @@ def test_transform_error_reaches_every_member(create_job):
     for worker in workers:
         with pytest.raises(TransformError, match="row 7"):
             list(worker.loader)
+
+
+@pytest.mark.parametrize("leaving_index", [0, 1], ids=["takeover", "same_leader"])
+def test_new_worker_with_another_transform_fails_alone(create_job, leaving_index):
+    """Each row fills a sequence, so no checksum in the step log covers its tokens."""
+    packing = PackingOptions(2, separator_token_id=None)
+    job = create_job(packing=packing, transform=lambda row: [1, row["id"]], options=IN_TRAINER)
+    job.join_group(workers := job.start_workers(2))
+    job.train(3)
+    job.call_members("save")
+    job.train(3)
+    del workers[leaving_index]  # The new worker gets its splits at once.
+    (other,) = job.start_workers(1, transform=lambda row: [2, row["id"]])
+    job.start_joins([*workers, other])
+    with pytest.raises(TransformError, match="gives other token IDs"):
+        next(other.loader)
+    with pytest.raises(GroupError, match="rank 1 has failed: the transform differs"):
+        next(workers[0].loader)
+    job.join_group(workers + job.start_workers(1))
+    job.train()
 
 
 class Opaque:

@@ -74,7 +74,7 @@ class _OwnerRouter(FailureRouter):
 class GroupAuditor(Auditor):
     """Each worker process passes the samples once, through any of its ownerships.
 
-    An exception of any method ends the launch.
+    An exception of any method ends the launch, unless it concerns a worker that `can_fail_alone`.
 
     Attributes:
         checked_worker_ids: Those that have passed the samples under an earlier leader.
@@ -94,6 +94,8 @@ class GroupAuditor(Auditor):
         self._sample_counts: dict[int, int] = {}
         self._sample_request_count = 0  # In `_pending`.
         self._repeated_request_count = 0  # Those of them that repeat one of `_samples`.
+        self._passed_worker_ids: set[int] = set()  # Under this leader.
+        self._new_worker_ids: set[int] = set()  # The owners that are in neither of the two sets.
 
     @property
     def are_samples_checked(self) -> bool:
@@ -109,10 +111,29 @@ class GroupAuditor(Auditor):
     def has_owners(self) -> bool:
         return bool(self._owners)
 
+    @property
+    def has_unverified_owner(self) -> bool:
+        return bool(self._new_worker_ids and (self._passed_worker_ids or self.checked_worker_ids))
+
+    def is_unverified(self, worker_id: int) -> bool:
+        """Return whether the worker has yet to pass the samples, and others have passed them."""
+        return worker_id in self._new_worker_ids and self.has_unverified_owner
+
+    def can_fail_alone(self, worker_id: int) -> bool:
+        """The first answer for a sample defines it, so no single worker can be blamed for that."""
+        has_first_request = self._sample_request_count > self._repeated_request_count
+        return self.is_unverified(worker_id) and not has_first_request
+
+    def reject_worker(self, worker_id: int) -> None:
+        """Call this after removing its ownerships. A further one would get the samples again."""
+        self._sample_counts[worker_id] = 0
+
     def add_owner(self, number: int, worker_id: int, host_name: str) -> None:
         """Call this after sending the `Grant`, since it can send a probe."""
         self._owners[number] = _Owner(worker_id, host_name)
         self._numbers.setdefault(worker_id, []).append(number)
+        if worker_id not in self._passed_worker_ids and worker_id not in self.checked_worker_ids:
+            self._new_worker_ids.add(worker_id)
         self.router.add_worker(number)
         if len(self._owners) == 1:
             for probe in self._take_probes(_NO_OWNER):
@@ -128,6 +149,7 @@ class GroupAuditor(Auditor):
         (numbers := self._numbers[worker_id]).remove(number)
         if not numbers:
             del self._numbers[worker_id]
+            self._new_worker_ids.discard(worker_id)
         for probe in self._take_probes(number):
             if numbers:
                 self._request_probe(numbers[-1], probe)
@@ -142,6 +164,16 @@ class GroupAuditor(Auditor):
 
     def check_timers(self, now: float) -> None:
         self.router.check_timers(now)
+        if self._new_worker_ids and self.sampled_names:
+            self._record_passed_workers()
+
+    def _record_passed_workers(self) -> None:
+        if self._sample_request_count > self._repeated_request_count * self.has_unverified_owner:
+            return
+        numbers = (number for number, probe in self._pending.values() if probe.request.is_sample)
+        awaited_ids = {self._get_rank(number) for number in numbers if number != _NO_OWNER}
+        self._passed_worker_ids |= self._new_worker_ids - awaited_ids
+        self._new_worker_ids &= awaited_ids
 
     def _get_rank(self, worker: int) -> int:
         return self._owners[worker].worker_id

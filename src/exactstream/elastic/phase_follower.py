@@ -67,7 +67,8 @@ class PhaseFollower:
         """Send the events that are due. Return the answer to the planner's request, once.
 
         Raises:
-            TransformError: The phase ends before a round that an earlier leader has confirmed.
+            TransformError: The phase ends before a round that an earlier leader has confirmed, or
+                a split runs out of rows before such a round.
         """
         while not self._running_request and (end := self._ends.get(self._phase_index)):
             phase = end.change.phase
@@ -94,6 +95,10 @@ class PhaseFollower:
         return None
 
     def _confirm_rounds(self, stop_round: int) -> None:
+        progress = self.progress or Progress(-1, 0)
+        is_exhausted = progress.phase_index == self._phase_index and progress.exhausted_sources
+        if is_exhausted and progress.ready_round < stop_round:
+            raise TransformError(NONDETERMINISM_MESSAGE)
         if stop_round > self._confirmed_round:
             self._confirmed_round = stop_round
             self._send_event(Confirmation(stop_round))

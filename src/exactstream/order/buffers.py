@@ -6,6 +6,7 @@ from typing import Any, NamedTuple, TypeAlias, cast
 import numpy as np
 from numpy.typing import NDArray
 
+from exactstream.errors import TransformError
 from exactstream.order.events import SplitSummary
 from exactstream.order.packing import PackedSequences
 from exactstream.order.queues import BAD_ROW_COUNT, CURSOR, CURSOR_RECORD, TOKEN_OFFSET, QueueTable
@@ -18,7 +19,7 @@ from exactstream.order.ragged import (
 )
 from exactstream.order.row_estimates import RowCountEstimator
 from exactstream.order.shuffle import IntArray, compute_offsets
-from exactstream.order.state import DROPPED_STAGE, BadRow
+from exactstream.order.state import DROPPED_STAGE, NONDETERMINISM_MESSAGE, BadRow
 from exactstream.order.token_ranges import TokenRangeTable
 from exactstream.order.token_rows import TokenRows
 from exactstream.order.withheld import WithheldRowTable
@@ -154,6 +155,8 @@ class ResultBuffer:
         """Discard the results from `stop_indices` on. Return how many of them were filtered."""
         max_counts = self._table.counts.copy()
         max_counts[queue_ids] = stop_indices - self._queues.cursors[queue_ids, CURSOR]
+        if (max_counts < 0).any():  # The step log's phase has positions that this owner has passed.
+            raise TransformError(NONDETERMINISM_MESSAGE)
         if (max_counts >= self._table.counts).all():
             return 0
         records, removed = self._merge_rows(), self._table.truncate_queues(max_counts)

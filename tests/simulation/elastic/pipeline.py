@@ -84,10 +84,10 @@ class OwnerPipeline(SimulatedPipeline):
         try:
             if not (self._is_closed or self._has_failed):
                 function(*arguments)
-        except Exception as error:
+        except TransformError as error:
             if not self._is_divergent:
                 raise
-            self.fail(TransformError(repr(error)))  # A phase change can raise `IndexError`.
+            self.fail(error)
 
     def _handle_event(self, event):
         if isinstance(event, ProbeRequest):

@@ -61,6 +61,11 @@ class Dealer:
             self._table.revoke_worker(worker)
             self._deal_time = now + _LOSS_DELAY_SECONDS
 
+    def exclude_worker(self, worker: Worker) -> None:
+        """It gets no splits for the rest of the group."""
+        self._failed_workers.add(worker)
+        self._table.revoke_worker(worker)
+
     def move_splits(self, worker: Worker, stop_item: int) -> None:
         """Have others supply the items of a departing worker from `stop_item` on."""
         if any(not (w.hello.is_departing or w.is_closing) for w in self._list_usable_workers()):

@@ -127,7 +127,8 @@ class Leadership:
         group, index = self.group, self.group.find_index(worker) if self.group else None
         try:
             if isinstance(message, OwnerReport) and self.production:
-                self.production.handle_report(worker, message)
+                if error := self.production.handle_report(worker, message):
+                    self._reject_worker(worker, error)
             elif isinstance(message, GroupRequest):
                 if group and index is not None and message.run_number == group.run_number:
                     group.handle_message(index, message.message, now)
@@ -148,8 +149,8 @@ class Leadership:
                         self._write_status(group, group.create_status(now), now)
                 else:
                     worker.link.send_message(Dismissal())
-        except Exception as error:
-            self._end_launch(error)
+        except Exception as launch_error:
+            self._end_launch(launch_error)
 
     def remove_member(self, worker: Worker, now: float) -> None:
         if self.group:
@@ -284,6 +285,12 @@ class Leadership:
                 self._end_group(error)
             else:
                 self._handle_fence_error(error)
+
+    def _reject_worker(self, worker: Worker, error: Exception) -> None:
+        worker.link.send_message(GroupEnd(0, ErrorDescription.from_error(error)))
+        if self.group and (index := self.group.find_index(worker)) is not None:
+            name = self.group.settings.describe_workers([index])
+            self._end_group(GroupError(f"{name} has failed: {format_message(error)}"))
 
     def _end_group(self, error: BaseException) -> None:
         if group := self.group:

@@ -28,6 +28,7 @@ from exactstream.elastic.messages import (
     Position,
     Window,
 )
+from exactstream.errors import TooManyBadRowsError, TransformError
 from exactstream.exchange.messages import PeerAddress
 from exactstream.order.events import AuditorEvent, Progress, SlotReport
 from exactstream.order.planner import check_bad_row_count
@@ -71,6 +72,7 @@ class Production:
         self._segment_number = log.next_segment_number
         self._empty_segment_key: object = None  # The arguments that last gave no segment.
         self._next_number = 0
+        self._held_offers: list[tuple[Ownership, ItemOffer]] = []  # Until the samples are passed.
         self._known_phase_index = 0  # An owner may have it from an earlier leader's segment.
         self._segment_time = self._progress_time = 0.0
         self.next_blocks = NextBlockTable()
@@ -136,7 +138,20 @@ class Production:
         self._sent_progress = self._planner.progress
         broadcast_message(self.table.list_owners(), self._sent_progress)
 
-    def handle_report(self, worker: Worker, report: OwnerReport) -> None:
+    def handle_report(self, worker: Worker, report: OwnerReport) -> Exception | None:
+        """Return an error that ends only this worker. Its ownerships are then revoked."""
+        can_fail_alone = self.auditor.can_fail_alone(worker.worker_id)
+        try:
+            self._apply_report(worker, report)
+        except (TransformError, TooManyBadRowsError) as error:
+            if not can_fail_alone:
+                raise
+            self.dealer.exclude_worker(worker)
+            self.auditor.reject_worker(worker.worker_id)
+            return error
+        return None
+
+    def _apply_report(self, worker: Worker, report: OwnerReport) -> None:
         """A revoked ownership's reports have no effect."""
         for message in report.messages:
             ownership = self.table.by_number.get(report.ownership_number)
@@ -146,6 +161,8 @@ class Production:
                 self._confirm_holding(ownership, message)
             elif not ownership.is_confirmed:
                 continue
+            elif isinstance(message, ItemOffer) and self.auditor.is_unverified(worker.worker_id):
+                self._held_offers.append((ownership, message))
             elif isinstance(message, ItemOffer):
                 self.offers.add_offer(ownership, message)
             elif isinstance(message, SlotReport):
@@ -188,8 +205,10 @@ class Production:
         if deals := self.dealer.deal_gaps(self._position.item_number, now, is_awaited=is_awaited):
             self._grant_deals(deals)
         self.auditor.check_timers(now)
+        self._release_offers()
         # An owner in a later phase would count as ready for every round of the log's last one.
-        if self.log.last_phase_index >= self._known_phase_index:
+        is_current = self.log.last_phase_index >= self._known_phase_index
+        if is_current and not self.auditor.has_unverified_owner:
             self._planner.advance()
         progress, sent = self._planner.progress, self._sent_progress
         if (
@@ -201,6 +220,14 @@ class Production:
             self._send_progress()
         if not self._replica.is_busy and self.auditor.are_samples_checked:
             self._extend_log(now)
+
+    def _release_offers(self) -> None:
+        held, self._held_offers = self._held_offers, []
+        for ownership, offer in held:
+            if self.auditor.is_unverified(ownership.worker.worker_id):
+                self._held_offers.append((ownership, offer))
+            elif self.table.by_number.get(ownership.number) is ownership:
+                self.offers.add_offer(ownership, offer)
 
     def _set_position(self, position: Position) -> None:
         if position.item_number < self._position.item_number:  # Earlier items may lack an owner.
