@@ -121,7 +121,6 @@ def move_skipped_row(tmp_path):
     return arguments | {"transform": reject_rows([max(steps[6][1::2])])}, set(steps[10])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the owner has the row's ID")
 @pytest.mark.usefixtures("without_step_log")
 def test_rebalance_delivers_no_row_of_a_large_skip(tmp_path, monkeypatch):
     def deliver_rows(loader):
@@ -142,12 +141,12 @@ def test_rebalance_cannot_hide_a_skipped_row_on_another_rank(tmp_path, monkeypat
         for batch in loader:
             row_ids.extend(batch.row_ids)
 
-    if is_large:  # Each rank then has only its own rows, and the owner raises at the epoch's end.
+    if is_large:  # Each rank then reads the others' rows at the rebalance.
         monkeypatch.setattr(state, "_MAX_SHARED_FRAGMENT_BYTES", 0)
     (arguments, skipped_ids), row_ids = move_skipped_row(tmp_path), []
     errors = [future.exception() for future in start_ranks(2, deliver_rows, **arguments)]
     assert any("belongs to skip_steps" in str(error) for error in errors)
-    assert is_large or skipped_ids.isdisjoint(row_ids)
+    assert skipped_ids.isdisjoint(row_ids)
 
 
 @pytest.fixture
@@ -189,7 +188,6 @@ def test_later_bad_rows_do_not_change_the_replay_of_a_packed_tail(
     assert run_packed_steps(tail_arguments, old_ids)[0] == original
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ranks check no step after the skip")
 def test_later_bad_rows_move_no_row_of_a_logged_skip_to_a_later_step(tail_arguments, request):
     def deliver_rows(loader):
         with suppress(TransformError):  # The owner's error would race with the other's delivery.

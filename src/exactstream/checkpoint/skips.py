@@ -302,7 +302,9 @@ class SkipStore:
             split_ids, offsets = np.unique(ordered[:, step_rows.SPLIT_ID], return_index=True)
             parts = (step_rows.encode_fragments([part]) for part in np.split(ordered, offsets)[1:])
             fragments = dict(zip(split_ids.tolist(), parts, strict=True))
-            yield PendingSkipRows(name, skip.withheld_step, fragments)
+            yield PendingSkipRows(
+                name, skip.withheld_step, fragments, (), (skip.start, skip.stop, skip.key)
+            )
 
     def iterate_fragments(
         self, skip: Skip, source_names: Iterable[str]

@@ -4,6 +4,8 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
 
+from msgspec.structs import replace
+
 from exactstream.checkpoint.run_log import ResumePoint, RunLog
 from exactstream.coordination.log_writer import SubmitTask
 from exactstream.coordination.membership import Member, Membership
@@ -64,7 +66,11 @@ class RunStart:
 
     def create_assignment(self, point: ResumePoint, worker: int) -> Assignment:
         world_size = self._settings.world_size
-        state = point.state.select_rank(worker % world_size, world_size)
+        state = point.state
+        if state.pending_skip_rows and not self._settings.saves_checkpoints:  # It stores no rows.
+            rows = tuple(replace(entry, stored_skip=None) for entry in state.pending_skip_rows)
+            state = replace(state, pending_skip_rows=rows)
+        state = state.select_rank(worker % world_size, world_size)
         awaits_samples = bool(point.unsampled_names) and self._settings.saves_checkpoints
         return Assignment(point.entry, state, self._run_number, point.replay, awaits_samples)
 

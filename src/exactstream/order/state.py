@@ -419,13 +419,16 @@ class PendingSkipRows(Struct, frozen=True):
     withheld_step: int | None
     fragments: dict[int, bytes]  # By split ID. See `order.step_rows`.
     other_fragments: tuple[bytes, ...] = ()  # Those of other ranks, which a rebalance can move.
+    # The skip's start, stop and key. If it is set, a rank reads `other_fragments` from the store.
+    stored_skip: tuple[int, int, str] | None = None
 
     def select_splits(self, split_count: int, split_ids: Sequence[int]) -> "PendingSkipRows":
         owned = select_owned_entries({0: self.fragments}, split_ids)
         others = tuple(data for i, data in self.fragments.items() if i not in owned[0])
         max_bytes = _MAX_SHARED_FRAGMENT_BYTES * len(split_ids) / split_count
-        is_shared = sum(map(len, others)) <= max_bytes
-        return replace(self, fragments=owned[0], other_fragments=others if is_shared else ())
+        if self.stored_skip and sum(map(len, others)) > max_bytes:
+            return replace(self, fragments=owned[0])
+        return replace(self, fragments=owned[0], other_fragments=others, stored_skip=None)
 
 
 def get_next_step(omitted_steps: tuple[OmittedSteps, ...], step: int) -> int:

@@ -17,6 +17,7 @@ from exactstream.runtime.delivery_counters import DeliveryCounters
 from exactstream.runtime.lifecycle import RunLifecycle, RunState
 from exactstream.runtime.original_check import OriginalCheck
 from exactstream.runtime.saver import CheckpointSaver
+from exactstream.runtime.skip_checks import PendingSkipCheck
 from exactstream.runtime.skip_filter import SkipFilter
 from exactstream.runtime.skip_replay import SkipReplay
 
@@ -48,7 +49,7 @@ class StepDelivery(DeliveryCounters):
         super().__init__()
         self.boundary_before_step: StepBoundary | None = None
         self.exchanged_stop_step = 0
-        self.skip_filter = SkipFilter()
+        self.skip_filter, self.skip_check = SkipFilter(), PendingSkipCheck()
         self.original_check: OriginalCheck | None = None
         self.delivery_event: threading.Event | None = None  # The session's, until the first step.
         self._lifecycle = lifecycle
@@ -164,7 +165,7 @@ class StepDelivery(DeliveryCounters):
             if entry and pending and pending.is_exchanged:  # Its owners have checked its items.
                 self.exchanged_stop_step = entry.step.step + 1
             elif entry and not self.skip_filter.is_unused:
-                self.skip_filter.check_step(entry.step)
+                self.skip_check.check_step(entry.step)
             self.boundary_before_step = self.boundary
             if entry:
                 if steps:

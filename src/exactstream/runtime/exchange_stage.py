@@ -10,12 +10,11 @@ from typing import TYPE_CHECKING
 
 from exactstream.coordination.transport.network import NetworkThread
 from exactstream.exchange.messages import ExchangeEvent
-from exactstream.order.state import JobState
+from exactstream.order.steps import Step
 from exactstream.pipeline.collation import Collator
 from exactstream.pipeline.pending_batch import PendingBatch
 from exactstream.pipeline.step_queue import PrefetchedStep, StepQueue
 from exactstream.runtime.resources import LoaderResources
-from exactstream.runtime.skip_checks import PendingSkipCheck
 from exactstream.threads import DaemonThreadPool, disable_wakeup_preemption
 
 if TYPE_CHECKING:  # A job that moves no item starts sooner without these modules.
@@ -42,14 +41,13 @@ class ExchangeStage:
         self,
         resources: LoaderResources,
         network: NetworkThread,
-        state: JobState,
+        check_step: Callable[[Step], None],
         collator: Collator | None,
     ) -> None:
         self.exchange: ItemExchange | None = None
         self._resources = resources
         self._network = network
-        self._skip_rows = state.pending_skip_rows
-        self._skip_check: PendingSkipCheck | None = None
+        self._check_step = check_step
         self._collator = collator if collator and collator.runs_in_background else None
         self._thread = DaemonThreadPool(1, "exchange")
         # The references are weak, because the replay of a skip discards steps before the start.
@@ -153,8 +151,7 @@ class ExchangeStage:
 
             if self._offer_error:
                 raise self._offer_error
-            self._skip_check = self._skip_check or PendingSkipCheck(self._skip_rows)
-            self._skip_check.check_step(pending.step)
+            self._check_step(pending.step)
             row_cost = balance.row_cost if (balance := self._resources.balance) else None
             return describe_items(pending.step, self._resources.balance_settings, row_cost)
         except BaseException as error:

@@ -23,7 +23,7 @@ from exactstream.coordination.messages import (
 from exactstream.coordination.transport.network import NetworkThread, RestartRequest
 from exactstream.errors import DataError, LaunchError, TooManyBadRowsError
 from exactstream.metrics import Stall
-from exactstream.order.events import PlannerEvent, SequencerEvent
+from exactstream.order.events import PhaseChange, PlannerEvent, SequencerEvent
 from exactstream.order.state import JobSettings, JobState
 from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.step_queue import ResumeBlocks
@@ -42,6 +42,7 @@ from exactstream.runtime.lifecycle import RunState
 from exactstream.runtime.original_check import OriginalCheck
 from exactstream.runtime.replaced_indexes import select_indexes
 from exactstream.runtime.resources import LoaderResources
+from exactstream.runtime.skip_checks import PendingSkipCheck
 from exactstream.runtime.skip_filter import SkipFilter
 from exactstream.runtime.skip_replay import SkipReplay, create_replay_pipeline, explain_data_error
 from exactstream.runtime.stall_monitor import StallMonitor, sample_delivery
@@ -228,8 +229,10 @@ class Run(BaseRun):
                 pipeline.job, pipeline.indexes, state, self._fail_run
             )
         collator = None if job else self._resources.collator
+        check = PendingSkipCheck(state.pending_skip_rows, self._resources.checkpoint_store)
+        self.delivery.skip_check = check
         self.stage = session.exchange = ExchangeStage(
-            self._resources, self._network, state, collator
+            self._resources, self._network, check.check_step, collator
         )
         step_queue, self.call_monitors = self._resources.launcher.start_pipeline(
             pipeline, state, self.stage, token, send_event, self._fail_run
@@ -260,6 +263,7 @@ class Run(BaseRun):
         self.lifecycle.enter_state(RunState.RUNNING)
 
     def handle_event(self, event: PlannerEvent) -> None:
+        self.delivery.skip_check.has_phase_change |= isinstance(event, PhaseChange)
         self.delivery.step_queue.handle_event(event)
 
     def finish_checkpoint(self, key: CheckpointKey, result: CheckpointEntry | Exception) -> None:

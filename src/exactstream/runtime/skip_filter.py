@@ -6,7 +6,6 @@ from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.order.state import JobState, get_next_step
 from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.step_queue import PrefetchedStep
-from exactstream.runtime.skip_checks import PendingSkipCheck
 
 
 class SkipFilter:
@@ -29,7 +28,6 @@ class SkipFilter:
         self._omitted_steps = state.omitted_steps if state else ()  # No pipeline builds these.
         self._held: PrefetchedStep | None = None  # Survives an exception from `take_next`.
         self._next_step = 0
-        self.check_step = PendingSkipCheck(state.pending_skip_rows if state else ()).check_step
 
     def take_step(
         self, take_next: Callable[[], PrefetchedStep | None], boundary: StepBoundary
