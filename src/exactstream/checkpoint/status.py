@@ -3,9 +3,11 @@
 from contextlib import closing
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from exactstream.checkpoint.encoding import encode_object, read_object
 from exactstream.checkpoint.names import STATUS_DIRECTORY, is_own_name
+from exactstream.checkpoint.timeline import Timeline
 from exactstream.metrics import Stall
 from exactstream.storage import Location, StorageOptions, Store, open_store
 
@@ -26,7 +28,8 @@ class RunStatus(Struct, frozen=True):
     world_size: int
     min_step: int
     max_step: int
-    slowest_ranks: list[int]  # Stalled in the training code at `min_step`, if others are ahead.
+    # Always slow, or stalled in the training code at `min_step` while others are ahead.
+    slowest_ranks: list[int]
     stalled_ranks: list[int]  # Waiting in `next()` for their own reads or transforms.
     awaited_ranks: list[int]  # Others wait in `next()` for the progress of these.
     disconnected_ranks: list[int]
@@ -39,6 +42,13 @@ class RunStatus(Struct, frozen=True):
     stop_step: int | None = None  # Once a worker has ended: the first step that was not trained.
     idle_fraction: float | None = None  # That of `LoaderMetrics`.
     lineage_id: str | None = None  # Of the run's step log, once it has opened that.
+    timeline: Timeline | None = None
+
+    def add_timeline(self, timeline: Timeline) -> "RunStatus":
+        """Return this status with `timeline`, and with the slow ranks that it names."""
+        hosts = {slow.rank: slow.host for slow in timeline.slow_ranks}
+        ranks = sorted({*self.slowest_ranks, *hosts})
+        return replace(self, timeline=timeline, slowest_ranks=ranks, hosts=hosts | self.hosts)
 
     def list_delaying_ranks(self) -> list[int]:
         missing = [rank for pending in self.pending_checkpoints for rank in pending.missing_ranks]

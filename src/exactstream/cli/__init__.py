@@ -29,6 +29,7 @@ COMMAND_SUMMARIES = {
     "serve": "lend this machine's CPUs to a running elastic job",
     "status": "show where a job is and which ranks delay it",
     "set-weights": "change the weights of a running mixture",
+    "report": "write an HTML page with a job's timeline",
     "checkpoints": "list the saved checkpoints",
     "rollback": "make an older checkpoint the latest",
     "fork": "start an independent job from a checkpoint",

@@ -137,7 +137,7 @@ def _iterate_chunks(bad_rows: Iterator[BadRow]) -> Iterator[list[BadRow]]:
         yield chunk
 
 
-def _format_path(source: str, path: str) -> str:
+def format_path(source: str, path: str) -> str:
     return path if source == DEFAULT_SOURCE_NAME else f"{source}:{path}"
 
 
@@ -159,14 +159,14 @@ def _print_summary(summary: BadRowSummary, group_count: int) -> None:
     print_line()
     print_table(
         ["bad rows", "file"],
-        [(f.bad_row_count, _format_path(f.source, f.path)) for f in summary.files[:group_count]],
+        [(f.bad_row_count, format_path(f.source, f.path)) for f in summary.files[:group_count]],
     )
 
 
 def _write_text(bad_rows: Iterator[BadRow]) -> None:
     for chunk in _iterate_chunks(bad_rows):
         lines = [
-            f"{_format_path(row.source, row.path)} row {row.row_index} (ID {row.row_id}, epoch "
+            f"{format_path(row.source, row.path)} row {row.row_index} (ID {row.row_id}, epoch "
             f"{row.epoch}): {_STAGE_TEXTS.get(row.stage)}: {row.error_type}: {row.message}"
             for row in chunk
         ]

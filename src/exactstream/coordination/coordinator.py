@@ -62,6 +62,7 @@ from exactstream.coordination.run_status import create_run_status
 from exactstream.coordination.stalls import StallCollector
 from exactstream.coordination.step_log_writer import StepLogWriter
 from exactstream.coordination.stopping import StopCollector
+from exactstream.coordination.timeline import TimelineRecorder
 from exactstream.coordination.weight_changer import WeightChanger, create_weight_queue
 from exactstream.errors import (
     ConfigurationError,
@@ -138,6 +139,9 @@ class Coordinator:
         self._stop_collector = StopCollector(settings, self.membership, timeouts.checkpoint_seconds)
         self._restart_collector = RestartCollector(settings, self.membership, timeouts.join_seconds)
         self._stall_collector = StallCollector(settings, self.membership)
+        self._timeline = TimelineRecorder(
+            settings.world_size, lambda w: self.membership.members[w].host_name
+        )
         self._awaited: str | None = None  # Cached between timer checks: it takes a pass over all.
         self._is_shut_down = False
         self._status_time: float | None = None
@@ -221,6 +225,7 @@ class Coordinator:
             self._planner.auditor.router.check_timers(now)
             overdue_seconds = get_overdue_seconds(self._timeouts)
             self._stall_collector.update_stall(self._list_awaited_workers, now, overdue_seconds)
+            self._timeline.add_stall(self._stall_collector.stall, now)
         if self._status_time is None or now - self._status_time >= STATUS_SECONDS:
             self._status_time = now
             if self._writer and not self._writer.unfinished_status_count:
@@ -313,7 +318,8 @@ class Coordinator:
             now - get_idle_timeout_seconds(self._timeouts),
             self._stall_collector.stall,
         )
-        return replace(status, lineage_id=lineage_id)
+        timeline = self._timeline.create_timeline(status.min_step, now)
+        return replace(status, lineage_id=lineage_id).add_timeline(timeline)
 
     def _answer_request(
         self, connection: Connection, request: LivenessRequest | StatusRequest, now: float
@@ -422,6 +428,7 @@ class Coordinator:
 
     def _handle_heartbeat(self, member: Member, heartbeat: Heartbeat, now: float) -> None:
         member.heartbeat = heartbeat
+        self._timeline.add_activity(member.worker, heartbeat.activity)
         if member.worker == 0 and self._collector and self._writer:
             self._collector.release_phases(*heartbeat.oldest_boundary)
         if heartbeat.is_failing:

@@ -1,11 +1,14 @@
 """The messages between a worker and the coordinator."""
 
+import operator
 from collections.abc import Container, Iterable
 from enum import Enum
 from itertools import groupby
 
 import msgspec
 import xxhash
+from msgspec import Struct
+from msgspec.structs import astuple
 
 from exactstream import errors
 from exactstream.assignment.settings import BalanceSettings
@@ -122,6 +125,27 @@ class SettingsRequest(Message, frozen=True):
     """Asks for a `Join` with complete settings, because their digest differs from rank 0's."""
 
 
+class Activity(Struct, frozen=True, array_like=True, gc=False):
+    """A worker's totals since its first `next()` call, or since its last `join_group` call.
+
+    Attributes:
+        wait_seconds: The part of `seconds` in those calls.
+        sample_count, collective_count: Samples of the training thread, and those in a collective.
+        mean_cost, max_cost: The sums, over steps, of the ranks' mean and maximum cost.
+    """
+
+    seconds: float = 0.0
+    wait_seconds: float = 0.0
+    step_count: int = 0
+    sample_count: int = 0
+    collective_count: int = 0
+    mean_cost: float = 0.0
+    max_cost: float = 0.0
+
+    def subtract(self, other: "Activity") -> "Activity":
+        return Activity(*map(operator.sub, astuple(self), astuple(other)))
+
+
 class Heartbeat(Message, frozen=True):
     step: int = 0
     wait_seconds: float = 0.0  # Of the current `next()` call.
@@ -135,6 +159,7 @@ class Heartbeat(Message, frozen=True):
     has_iterated: bool = False  # If so, `load_state_dict` can no longer restart the worker.
     is_waiting_for_items: bool = False  # The wait for peers is for the exchange.
     idle_fraction: float | None = None  # That of `LoaderMetrics`.
+    activity: Activity | None = None
 
 
 class Reconnection(Message, frozen=True):

@@ -6,7 +6,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from exactstream.coordination.messages import ErrorDescription, SettingsRequest
+from exactstream.coordination.messages import Activity, ErrorDescription, SettingsRequest
 from exactstream.elastic.links import Link, MemberTransport
 from exactstream.elastic.member_group import GroupListener, JoinRequest, Membership
 from exactstream.elastic.member_links import (
@@ -74,6 +74,7 @@ class MemberSession:
         pong: The leader's last one.
         is_wait_logged: Whether another member, or the leader, logs `awaited`.
         own_stall: The caller sets what the worker observes.
+        take_activity: The caller sets it. Its results accompany the messages to the leader.
     """
 
     _owners: Owners
@@ -87,6 +88,7 @@ class MemberSession:
         self.pong = Pong()
         self.is_wait_logged = False
         self.own_stall: Stall | None = None
+        self.take_activity: Callable[[], Activity | None] = lambda: None
         self._coordinators = CoordinatorLinks(replace(hello, settings=None), transport)
         self._settings = hello.settings
         self._timeouts = timeouts
@@ -112,7 +114,9 @@ class MemberSession:
 
     def create_membership(self, request: JoinRequest, listener: GroupListener) -> Membership:
         """Any thread may call this."""
-        return Membership(request, listener, self._coordinators, self._timeouts)
+        return Membership(
+            request, listener, self._coordinators, self._timeouts, lambda: self.take_activity()
+        )
 
     def join_group(self, membership: Membership, now: float) -> None:
         request = membership.request
@@ -284,8 +288,10 @@ class MemberSession:
             and (not entry or membership.coordinator_id == entry.address.coordinator_id)
         ]
 
-    def _create_ping(self) -> Ping:
-        return Ping(self._item_number, self.own_stall)
+    def _create_ping(self, *, is_for_leader: bool = False) -> Ping:
+        return Ping(
+            self._item_number, self.own_stall, self.take_activity() if is_for_leader else None
+        )
 
     def _start_join_pings(self, join: GroupJoin, entry: CoordinatorLink, now: float) -> None:
         """Only the fallback's host needs an answer at once. The others' would delay the start."""
@@ -313,7 +319,8 @@ class MemberSession:
                 entry.send_ping(self._create_ping(), now)  # Its silence ends the wait for outcomes.
             elif (self._join or coordinator_id in ids) and now - entry.ping_time >= interval:
                 if self._join or self.own_stall or entry.needs_ping:
-                    entry.send_ping(self._create_ping(), now)
+                    is_leader = not self._join and coordinator_id == coordinators.leader_id
+                    entry.send_ping(self._create_ping(is_for_leader=is_leader), now)
                 entry.ping_time, entry.has_sent, entry.has_received = now, False, False
 
     def _find_coordinator(self, join: GroupJoin, now: float) -> None:

@@ -2,10 +2,12 @@
 
 import math
 from collections import deque
+from collections.abc import Callable
 from typing import Any, NamedTuple, Protocol
 
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.coordination.messages import (
+    Activity,
     CheckpointKey,
     CheckpointOutcome,
     CursorReport,
@@ -73,7 +75,9 @@ class Membership:
         listener: GroupListener,
         coordinators: CoordinatorLinks,
         timeouts: TimeoutOptions,
+        take_activity: Callable[[], Activity | None],
     ) -> None:
+        self._take_activity = take_activity
         self.request = request
         self.start: GroupStart | None = None
         self.plans: PlanQueue | None = None
@@ -209,7 +213,7 @@ class Membership:
 
     def _send_request(self, message: Any) -> None:
         if self.start and self._is_admitted:
-            request = GroupRequest(self.start.run_number, message)
+            request = GroupRequest(self.start.run_number, message, self._take_activity())
             self._coordinators.send_message(self.start.coordinator_id, request)
 
 

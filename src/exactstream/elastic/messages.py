@@ -7,6 +7,7 @@ so a reconnect and a change of the coordinator take the same path.
 from msgspec import Struct, field
 
 from exactstream.coordination.messages import (
+    Activity,
     CheckpointOutcome,
     CursorReport,
     DependencyResult,
@@ -106,6 +107,7 @@ class Ping(Message, frozen=True):
 
     item_number: int = 0
     stall: Stall | None = None  # What the worker observes.
+    activity: Activity | None = None
 
 
 class ServerHeartbeat(Message, frozen=True):
@@ -158,6 +160,7 @@ class GroupRequest(Message, frozen=True):
     message: (
         Consumption | PlanRequest | PlanReceipt | CursorReport | DependencyResult | StopProposal
     )
+    activity: Activity | None = None
 
 
 class ItemOffer(Message, frozen=True):

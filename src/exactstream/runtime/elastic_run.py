@@ -24,6 +24,7 @@ from exactstream.exchange.items import ReceivedItems
 from exactstream.exchange.messages import PeerAddress
 from exactstream.metrics import Stall
 from exactstream.order.state import JobState
+from exactstream.runtime.activity_meter import ActivityMeter
 from exactstream.runtime.base_run import BaseRun
 from exactstream.runtime.delivery_counters import DeliveryCounters
 from exactstream.runtime.group_delivery import GroupContext, GroupDelivery
@@ -58,6 +59,7 @@ class ElasticRun(BaseRun):
         self.group: GroupDelivery | None = None
         self.counters = DeliveryCounters()
         self._stall_monitor = StallMonitor(self.counters, self.lifecycle, self._take_sample)
+        self._activity_meter = ActivityMeter(self.counters)
         self.requested_checkpoint_id: str | None = None
         self.is_stop_requested = False
         self._original_check: OriginalCheck | None = None
@@ -127,12 +129,14 @@ class ElasticRun(BaseRun):
         group, previous = GroupDelivery(request, self._context), self.group
         try:
             self.group = group
+            self._activity_meter.start_join()
             if previous and previous.stop_participant.is_stopping:
                 self.is_stop_requested = True
             if self.is_stop_requested:
                 group.stop_participant.is_requested = True
             self.call_with_time(self._session.join_group, group.membership)
             group.wait_for_start()
+            self._activity_meter.finish_join()
             self.counters.training_start_time = None
             self.requested_checkpoint_id = None  # Its later coordinators continue this launch.
         except BaseException as error:
@@ -222,6 +226,8 @@ class ElasticRun(BaseRun):
     def _start_tasks(self, listening_socket: socket.socket) -> None:
         self._network.start_task(self.fetcher.serve_peers(listening_socket))
         self._network.start_task(self._monitor_calls())
+        self._network.start_task(self._activity_meter.sample_consumer())
+        self._session.take_activity = self._activity_meter.take_due_activity
 
     async def _monitor_calls(self) -> None:
         while True:

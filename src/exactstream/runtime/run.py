@@ -27,6 +27,7 @@ from exactstream.order.events import PhaseChange, PlannerEvent, SequencerEvent
 from exactstream.order.state import JobSettings, JobState
 from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.step_queue import ResumeBlocks
+from exactstream.runtime.activity_meter import ActivityMeter
 from exactstream.runtime.balance import warn_about_idle_ranks
 from exactstream.runtime.base_run import BaseRun
 from exactstream.runtime.boundary_references import BoundaryReferences
@@ -87,6 +88,7 @@ class Run(BaseRun):
         self._stall_monitor = StallMonitor(
             self.delivery, self.lifecycle, partial(sample_delivery, self.delivery)
         )
+        self._activity_meter = ActivityMeter(self.delivery)
         self._start_state: JobState | None = None
         self._has_earlier_settings = False  # Whether the pipeline replays another order.
         settings = RunSettings(
@@ -118,6 +120,8 @@ class Run(BaseRun):
             has_launch_id=arrival.is_first_launch and bool(os.environ.get("EXACTSTREAM_RUN_ID")),
         )
         self._network.start()
+        if topology.world_size > 1:
+            self._network.call_soon(self._start_sampling)
         self._finish_setup()
 
     def request_stop(self) -> None:
@@ -283,6 +287,9 @@ class Run(BaseRun):
             monitor.check_calls(now)
         self._stall_monitor.update_stall(self.call_monitors)
 
+    def _start_sampling(self) -> None:
+        self._network.start_task(self._activity_meter.sample_consumer())
+
     def get_heartbeat(self) -> Heartbeat:
         stall = self._stall_monitor.stall
         heartbeat = self.delivery.get_heartbeat(stall) if self.split_count else Heartbeat()
@@ -291,4 +298,5 @@ class Run(BaseRun):
             oldest_boundary=self.boundary_references.find_oldest_boundary(),
             has_iterated=self.delivery.has_iterated,
             idle_fraction=self.delivery.idle_fraction,
+            activity=self._activity_meter.get_activity(),
         )

@@ -1,6 +1,5 @@
 """Finds out what delays this worker's steps. See journal/stall-causes.md."""
 
-import sys
 import threading
 import time
 import traceback
@@ -10,6 +9,7 @@ from itertools import islice
 from typing import NamedTuple
 
 from exactstream.metrics import Stall, StallCause
+from exactstream.runtime.activity_meter import get_thread_frame
 from exactstream.runtime.delivery import StepDelivery
 from exactstream.runtime.delivery_counters import DeliveryCounters
 from exactstream.runtime.lifecycle import RunLifecycle
@@ -85,7 +85,7 @@ class StallMonitor:
         limit = 2 * mean_seconds + _TRAINING_MARGIN_SECONDS if mean_seconds else _STARTUP_SECONDS
         if now - start_time < limit:
             return None
-        frame = sys._current_frames().get(delivery.consumer_thread_id)
+        frame = get_thread_frame(delivery.consumer_thread_id)
         frames = islice(traceback.walk_stack(frame), _STACK_FRAME_COUNT) if frame else ()
         lines = (f"{f.f_code.co_filename}:{line} ({f.f_code.co_name})" for f, line in frames)
         return Stall("training", now - start_time, ", called from ".join(lines))

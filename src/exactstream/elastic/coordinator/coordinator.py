@@ -90,6 +90,8 @@ class GroupCoordinator:
         if isinstance(message, Ping):
             self.leadership.record_position(message.item_number)
             worker.stall, group = message.stall, self.leadership.group
+            if group and (index := group.find_index(worker)) is not None:
+                group.timeline.add_activity(index, message.activity)
             if worker.join:
                 link.send_message(self._joins.create_pong(worker.join, now))
             else:

@@ -17,6 +17,7 @@ from exactstream.coordination.messages import (
 )
 from exactstream.coordination.quorum import create_refusal
 from exactstream.coordination.stopping import StopCollector
+from exactstream.coordination.timeline import TimelineRecorder
 from exactstream.elastic.checkpoints import DISCONNECT_REASON, END_REASON, GroupCheckpoints
 from exactstream.elastic.coordinator.plan_stream import PlanStream
 from exactstream.elastic.coordinator.plans import StepPlanner
@@ -101,6 +102,8 @@ class Group:
         )
         self._stop_collector = StopCollector(self.settings, self, timeouts.checkpoint_seconds)
         self._stalls, self._stall_time = GroupStalls(world_size), now
+        all_members = self._all_members
+        self.timeline = TimelineRecorder(world_size, lambda i: all_members[i].hello.host_name)
         self._held_reports: list[tuple[int, CursorReport | DependencyResult]] = []
         self._farewell_steps: dict[int, int] = {}  # Until the `Dismissal`.
         self._receipt_steps = dict.fromkeys(members, join.step)
@@ -273,7 +276,7 @@ class Group:
             stall=self._stalls.stall,
             consumed_step=max(steps),
             stop_step=max(steps) if self.is_closed and all(self._final_steps.values()) else None,
-        )
+        ).add_timeline(self.timeline.create_timeline(min(steps), now))
 
     def update_stall(self, now: float) -> None:
         if now >= self._stall_time + _STALL_SECONDS:
@@ -281,6 +284,7 @@ class Group:
             log_seconds = self.production.measure_append_seconds(now) if is_blocked else 0.0
             members = {i: w for i, w in self._all_members.items() if not w.join}
             self._stalls.update_stall(members, self._find_awaited_worker(), log_seconds, now)
+            self.timeline.add_stall(self._stalls.stall, now)
 
     def create_pong(self, worker: Worker) -> Pong:
         awaited = ""

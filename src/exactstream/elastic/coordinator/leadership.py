@@ -131,6 +131,7 @@ class Leadership:
                     self._reject_worker(worker, error)
             elif isinstance(message, GroupRequest):
                 if group and index is not None and message.run_number == group.run_number:
+                    group.timeline.add_activity(index, message.activity)
                     group.handle_message(index, message.message, now)
                 elif isinstance(message.message, DependencyResult):
                     self._open_checkpoints.add_result(
