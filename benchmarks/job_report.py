@@ -35,13 +35,13 @@ def main() -> None:
         generate_corpus(data := Path(directory, "web"), row_count=80_000, shard_count=60)
         build_index(data, Path(directory, "index"), process_count=2)
         location = f"--checkpoint-location {bucket.url}/run-17"
+        transform = "--transform exactstream.cli.demo_corpus:tokenize_row"
         for launch in _LAUNCHES:
             run_command(
-                f"run index {location} --global-batch-size 60 --log-directory logs --step-time 0.15 "
-                "--checkpoint-interval 40 --grace-period 0 --log-level error --transform "
-                f"exactstream.cli.demo_corpus:tokenize_row {launch}"
+                f"run index {location} --global-batch-size 60 --log-directory logs "
+                "--step-time 0.15 --checkpoint-interval 40 --grace-period 0 --log-level error "
+                f"{transform} {launch}"
             )
-        transform = "--transform exactstream.cli.demo_corpus:tokenize_row"
         assert not run_command(f"verify logs --data web {location} {transform}")
         start_time = time.monotonic()
         assert not run_command(f"report {bucket.url}/run-17 --output {output_path}")

@@ -111,6 +111,7 @@ def main() -> None:
             hub.create_commit(write_formats(table := create_table(row_count), Path(root)))
             print(f"{row_count:,} rows, {table.nbytes / 1e6:.0f} MB: index, epoch, peer (seconds)")
             variables |= {"HF_HOME": root, "HF_DATASETS_DISABLE_PROGRESS_BARS": "1"}
+            variables |= {"HF_HUB_ETAG_TIMEOUT": "10", "HF_HUB_DOWNLOAD_TIMEOUT": "10"}  # Defaults.
             for name, (peer_name, peer_code) in _PEERS.items():
                 data = REPOSITORY_URL if name == "hub" else f"{root}/{name}"
                 variables["HF_HUB_OFFLINE"] = str(int(name != "hub"))

@@ -15,7 +15,7 @@ from tests.support.credential_server import run_http_server
 TOKEN = "hf_testtoken0123456789"
 REPOSITORY_URL = "hf://datasets/owner/corpus"
 _PAGE_LENGTH = 2
-_ROUTE = re.compile(r"(?:/api)?/datasets/owner/corpus/(revision|tree|resolve)/([^/]+)/?(.*)")
+_ROUTE = re.compile(r"(?:/api)?/datasets/owner/corpus(?:/(revision|tree|resolve)/([^/]+)/?(.*))?")
 
 
 class HubServer:
@@ -42,7 +42,9 @@ class HubServer:
         route = _ROUTE.fullmatch(url.path)
         if not route or request.headers["Authorization"] != f"Bearer {TOKEN}":
             return 401, {"X-Error-Code": "RepoNotFound"}, b'{"error": "Invalid credentials"}'
-        endpoint, revision, path = map(unquote, route.groups())
+        endpoint, revision, path = (
+            map(unquote, route.groups()) if route[1] else ("revision", "main", "")
+        )
         if (commit := self.references.get(revision, revision)) not in self.commits:
             return 404, {"X-Error-Code": "RevisionNotFound"}, b"{}"
         if endpoint == "revision":
@@ -56,7 +58,7 @@ class HubServer:
         if endpoint == "resolve" or (path and not paths):
             return 404, {"X-Error-Code": "EntryNotFound"}, b"{}"
         query = parse_qs(url.query)
-        assert query["recursive"][0].lower() == "true"
+        assert query["recursive"][0].lower() == "true" or not any("/" in name for name in paths)
         directories = {name.rpartition("/")[0] for name in paths} - {"", path}
         entries = [{"type": "directory", "path": d, "oid": "0", "size": 0} for d in directories]
         entries += [
