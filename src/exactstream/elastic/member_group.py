@@ -136,6 +136,7 @@ class Membership:
     ) -> None:
         self.start, self.receive_time, self._is_admitted = start, now, True
         self.plans = PlanQueue(start.position, depth, fetcher, self._listener, self._send_request)
+        self.plans.reports_each_step = self.request.rank == self.request.replica_index == 0
         self._listener.start_group(start)
         if self._listener.stop_participant.is_requested:
             self.request_stop()

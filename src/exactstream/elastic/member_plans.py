@@ -22,6 +22,7 @@ from exactstream.exchange.messages import PeerAddress, RelayedReply, RelayedRequ
 _AHEAD_SECONDS = 4.0
 _MIN_DEPTH, _MAX_DEPTH = 2, 256  # In steps.
 REFILL_DIVISOR = 3  # A request follows once this part of the depth has been consumed.
+_POSITION_SECONDS = 0.1  # The shortest interval of the reports that only have the position.
 _SMOOTHING = 1 / 8  # The weight of the newest value in a moving average.
 
 
@@ -87,6 +88,7 @@ class PlanQueue:
     Attributes:
         position: That of the consumer.
         fetched_step: The first step whose items the member lacks.
+        reports_each_step: Set on one member, so that a lost split restarts at the present step.
         has_ended: Whether the listener has had `end_steps`, or the queue is closed.
     """
 
@@ -100,7 +102,7 @@ class PlanQueue:
     ) -> None:
         self.position = position
         self.fetched_step = self._planned_step = position.step
-        self.has_ended = False
+        self.has_ended = self.reports_each_step = False
         self._depth = depth
         self._fetcher = fetcher
         self._listener = listener
@@ -113,6 +115,7 @@ class PlanQueue:
         self._receipt_steps: set[int] = set()
         self._taken_count = 0
         self._take_time: float | None = None
+        self._report_time = -math.inf
 
     def add_plans(self, message: MemberPlans) -> None:
         if self.has_ended:
@@ -149,6 +152,10 @@ class PlanQueue:
             self._depth.record_step_seconds(now - self._take_time)
         self._take_time = now
         self._request_plans()
+        is_due = self.reports_each_step and now >= self._report_time + _POSITION_SECONDS
+        if is_due and self._consumption.step < position.step:
+            self._report_time = now
+            self._send_request(Consumption(position.step, position.step))
 
     def repeat_requests(self) -> None:
         """The coordinator may lack the messages that were sent on an earlier connection."""

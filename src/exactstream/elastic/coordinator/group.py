@@ -173,6 +173,7 @@ class Group:
         self.members[index] = worker
         self._all_members[index] = worker
         self.production.dealer.readmit_worker(worker)
+        self.stream.resume_offers()
         self.stream.repeat_plans(index, worker.hello.next_plan_step)
         self._stop_collector.query_worker(index)
         self._stop_collector.repeat_decision(index)
@@ -192,6 +193,8 @@ class Group:
         if worker.is_connected or worker.is_closing:
             del self._indices[worker.worker_id]
             self._close_member(index)
+        else:
+            self.stream.suspend_offers(now)
 
     def add_farewell(self, index: int, step: int) -> None:
         """Dismiss the member once the others no longer need it for the steps before `step`."""
@@ -205,7 +208,7 @@ class Group:
 
     def advance(self, now: float) -> bool:
         """Return whether it should be called again at once."""
-        has_planned = self.checkpoints.are_samples_stored and self.stream.advance()
+        has_planned = self.checkpoints.are_samples_stored and self.stream.advance(now)
         self._pass_reports(now)
         self.checkpoints.advance(now)
         if self.stream.is_blocked and self.stream.is_drained:  # The earlier steps come first.

@@ -1,5 +1,6 @@
 """Sends a group's plans, and moves the owners' window as the members consume them."""
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 
@@ -12,6 +13,8 @@ from exactstream.order.state import JobSettings
 
 _MAX_STEPS_PER_MESSAGE = 16
 _KEPT_STEP_COUNT = 2  # Consumed steps stay with their owners for a join that repeats them.
+_FIRST_STEP_SECONDS = 0.5  # How long later plans wait for a member that lacks its first items.
+_SUSPENSION_SECONDS = 2.0  # How long the offers stay short after a member's disconnect.
 
 
 class PlanStream:
@@ -48,6 +51,10 @@ class PlanStream:
         self._planned_count = 0
         self._requests: defaultdict[int, set[int]] = defaultdict(set)  # Members by step.
         self._repeating_members: set[int] = set()  # They get their plans only in `_requests`.
+        self._demanded_step = self._stop_step
+        self._starting_members = set(consumed_steps)  # They have yet to fetch the first step.
+        self._first_plan_time = math.inf
+        self._suspension: tuple[int, float] | None = None  # It ends at this step or time.
         self._needed_step = 0  # The items of earlier steps may have no owner.
         self._has_sent_end = False
         self._is_window_due = True
@@ -65,13 +72,25 @@ class PlanStream:
         if member not in self.consumed_steps:  # It is closing, and has missed plans since.
             return
         self.consumed_steps[member] = consumption.step
+        self._starting_members.discard(member)
         if consumption.step > self._consumed_step:
             self._consumed_step = consumption.step
             self._is_window_due |= self.is_drained
         # Members ask at different steps, and each new `_stop_step` costs a write to all of them.
         depth = consumption.stop_step - consumption.step
-        if consumption.stop_step - self._stop_step >= max(1, depth // REFILL_DIVISOR):
-            self._stop_step = consumption.stop_step
+        if consumption.stop_step - self._demanded_step >= max(1, depth // REFILL_DIVISOR):
+            self._demanded_step = consumption.stop_step
+
+    def suspend_offers(self, now: float) -> None:
+        """A member is lost, so a join is likely. Its successors read only that step's rows.
+
+        The reads for all planned steps would delay them, and the next start record.
+        """
+        self._suspension = (self._consumed_step + 2, now + _SUSPENSION_SECONDS)
+        self._is_window_due = True
+
+    def resume_offers(self) -> None:
+        self._suspension, self._is_window_due = None, True
 
     def request_step(self, member: int, step: int) -> None:
         if step in self._extents:
@@ -93,10 +112,12 @@ class PlanStream:
         if self._has_sent_end and member not in self._repeating_members:
             self._send_steps([], [member])
 
-    def advance(self) -> bool:
+    def advance(self, now: float) -> bool:
         """Plan at most one step, so that no join waits behind many. Return whether it did."""
+        self._check_timers(now)
         cutter, start = self._cutter, self._cutter.position
         extent = cutter.find_step()
+        self._is_window_due |= min(self._requests, default=math.inf) < self._needed_step
         if self._is_window_due or cutter.position != start:
             self.update_window()
         self.is_blocked = False
@@ -130,12 +151,14 @@ class PlanStream:
         cutter, log = self._cutter, self._production.log
         slowest_step = min(self.consumed_steps.values(), default=0)
         unsent_step = self._unsent[0].extent.step if self._unsent else self._stop_step
-        needed = self._find_position(min(slowest_step - 1, unsent_step))
         released = self._find_position(min(slowest_step - _KEPT_STEP_COUNT, unsent_step))
-        self._needed_step = needed.step
         for step in [step for step in self._extents if step < released.step]:
             del self._extents[step]
-            self._requests.pop(step, None)
+        for step in [step for step in self._requests if step < max(slowest_step, released.step)]:
+            del self._requests[step]
+        # A slower member has its items, or requests them. The last taken step may be aborted.
+        needed = self._find_position(min(self._consumed_step - 1, unsent_step, *self._requests))
+        self._needed_step = needed.step
         batch_size = self._job.get_batch_size(cutter.position.step)
         # The offers for the next plans are requested together with these, except at the start.
         lead_count = min(self._stop_step - self._consumed_step, self._planned_count) // 2
@@ -143,6 +166,8 @@ class PlanStream:
         offer_stop_item = cutter.position.item_number + max(
             demanded_count, cutter.count_awaited_items()
         )
+        if self._suspension:
+            offer_stop_item = self._find_position(self._consumed_step + 1).item_number
         released_item, previous = released.item_number, self._production.window
         if released is self._first_position:  # The next group may start just before this one.
             released_item = max(released_item - _KEPT_STEP_COUNT * batch_size, log.start_item)
@@ -150,6 +175,19 @@ class PlanStream:
         consumed_item = self._find_position(self._consumed_step).item_number
         window = Window(released_item, consumed_item, offer_stop_item, cutter.count_awaited_items())
         self._production.set_window(window, needed)
+
+    def _check_timers(self, now: float) -> None:
+        """The fetches and offers of later steps would delay the last members' first batches."""
+        if self._planned_count:
+            self._first_plan_time = min(self._first_plan_time, now)
+        if not self._starting_members or now >= self._first_plan_time + _FIRST_STEP_SECONDS:
+            self._stop_step = self._demanded_step
+        if self._suspension and (
+            self._consumed_step >= self._suspension[0]
+            or now >= self._suspension[1]
+            or self.is_drained
+        ):
+            self.resume_offers()
 
     def _find_position(self, step: int) -> Position:
         """Return the position before the first planned step from `step` on."""
@@ -164,9 +202,6 @@ class PlanStream:
         return self._delivered_position
 
     def _answer_requests(self, step: int) -> bool:
-        if step < self._needed_step:  # All members have consumed it since the request.
-            del self._requests[step]
-            return True
         if not (planned := self._planner.plan_step(self._extents[step][0])):
             self.is_blocked = True
             return False

@@ -64,7 +64,7 @@ class Production:
         self._job = job
         self._point = point
         self._replica = replica
-        self._position = position  # No consumer needs an earlier item.
+        self._position = position  # Earlier items get no new owner.
         self._builder = SegmentBuilder(log)
         self._least_reported = OpenMinimum(self.table, attrgetter("reported_item"))
         self._planner = self._create_planner()
@@ -118,7 +118,7 @@ class Production:
                 self._known_phase_index = max(self._known_phase_index, holding.phase_index)
 
     def set_window(self, window: Window, position: Position) -> None:
-        """`position` is a step boundary in the log, before which no consumer needs an item."""
+        """`position` is a step boundary in the log, before which no plan is due."""
         self._set_position(position)
         if window != self.window:
             if window.released_item > self.window.released_item:
