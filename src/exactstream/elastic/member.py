@@ -15,7 +15,7 @@ from exactstream.elastic.member_links import (
     CoordinatorLink,
     CoordinatorLinks,
 )
-from exactstream.elastic.member_plans import FetchDepth, Fetcher
+from exactstream.elastic.member_plans import FetchDepth, Fetcher, PreviewFetch
 from exactstream.elastic.member_server import SplitServer
 from exactstream.elastic.messages import (
     CoordinatorAddress,
@@ -34,6 +34,7 @@ from exactstream.elastic.messages import (
     OwnerOrder,
     PhaseProgress,
     Ping,
+    PlanPreview,
     Pong,
     ReplayRequiredError,
     Window,
@@ -224,6 +225,10 @@ class MemberSession:
             if self._join and message.join_number == self._join_number:
                 error = message.error.to_error()
                 self._fail_join(ReplayRequiredError(error) if message.needs_replay else error)
+        elif isinstance(message, PlanPreview):
+            if self._join and self._membership and message.join_number == self._join_number:
+                preview = PreviewFetch(message, entry.address.coordinator_id, self._fetcher)
+                self._membership.set_preview(preview)
         elif isinstance(message, Coordinators):
             entry.listed_addresses = message.addresses
             self._coordinators.update_addresses()

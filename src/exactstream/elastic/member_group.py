@@ -19,7 +19,13 @@ from exactstream.coordination.messages import (
 from exactstream.coordination.pending_reports import PendingReports
 from exactstream.coordination.stopping import StopParticipant
 from exactstream.elastic.member_links import CoordinatorLinks
-from exactstream.elastic.member_plans import FetchDepth, Fetcher, PlanQueue, StepListener
+from exactstream.elastic.member_plans import (
+    FetchDepth,
+    Fetcher,
+    PlanQueue,
+    PreviewFetch,
+    StepListener,
+)
 from exactstream.elastic.messages import (
     GroupEvent,
     GroupRequest,
@@ -85,6 +91,7 @@ class Membership:
         self.receive_time = math.inf
         self.consumptions: deque[tuple[Position, float]] = deque()
         self._listener = listener
+        self._preview: PreviewFetch | None = None  # Until the first plan.
         self._coordinators = coordinators
         self._reports = PendingReports(self._send_report, timeouts, listener.finish_checkpoint)
         self._is_admitted = False  # Whether the coordinator knows the connection as a member's.
@@ -131,10 +138,17 @@ class Membership:
 
     # The methods for `MemberSession`.
 
+    def set_preview(self, preview: PreviewFetch | None) -> None:
+        if self._preview:
+            self._preview.cancel()
+        self._preview = preview
+
     def handle_start(
         self, start: GroupStart, depth: FetchDepth, fetcher: Fetcher, now: float
     ) -> None:
         self.start, self.receive_time, self._is_admitted = start, now, True
+        if self._preview and self._preview.coordinator_id != start.coordinator_id:
+            self.set_preview(None)
         self.plans = PlanQueue(start.position, depth, fetcher, self._listener, self._send_request)
         self.plans.reports_each_step = self.request.rank == self.request.replica_index == 0
         self._listener.start_group(start)
@@ -148,7 +162,8 @@ class Membership:
             self._is_changing = message.is_during_change
             self._reports.handle_outcome(message, now)
         elif isinstance(message, MemberPlans) and self.plans:
-            self.plans.add_plans(message)
+            preview, self._preview = self._preview, None
+            self.plans.add_plans(message, preview)
         elif isinstance(message, ReceiptRequest) and self.plans:
             self.plans.add_receipt_request(message.stop_step)
         elif isinstance(message, StopQuery):
@@ -189,6 +204,7 @@ class Membership:
         if self.error:
             return
         self.error = error
+        self.set_preview(None)
         if not keeps_steps:
             self._listener.end_group(error)
         elif self.plans and not self.plans.has_ended:

@@ -11,6 +11,7 @@ from exactstream.elastic.messages import (
     Consumption,
     MemberPlan,
     MemberPlans,
+    PlanPreview,
     PlanReceipt,
     PlanRequest,
     Position,
@@ -32,8 +33,12 @@ class Fetcher(Protocol):
         plan: MemberPlan,
         addresses: Mapping[int, PeerAddress],
         finish: Callable[[ReceivedItems | Exception], None],
+        is_preview: bool = False,
     ) -> Callable[[], object]:
-        """Return a function that cancels the fetch. `finish` is called later, and at most once."""
+        """Return a function that cancels the fetch. `finish` is called later, and at most once.
+
+        With `is_preview`, the fetch fails rather than use a coordinator or the transform.
+        """
 
     def handle_relay(self, message: RelayedRequest | RelayedReply) -> None: ...
 
@@ -82,6 +87,21 @@ class _Fetch:
     needs_plan: bool = False
 
 
+class PreviewFetch:
+    """The fetch of a `PlanPreview`. The `PlanQueue` that takes it over replaces `finish`."""
+
+    def __init__(self, message: PlanPreview, coordinator_id: str, fetcher: Fetcher) -> None:
+        self.plan, self.coordinator_id = message.plan, coordinator_id
+        self.result: ReceivedItems | Exception | None = None
+        self.finish: Callable[[ReceivedItems | Exception], None] = self._keep_result
+        self.cancel = fetcher.start_fetch(
+            message.plan, message.addresses, lambda result: self.finish(result), is_preview=True
+        )
+
+    def _keep_result(self, result: ReceivedItems | Exception) -> None:
+        self.result = result
+
+
 class PlanQueue:
     """Asks for a group's plans ahead of the consumer, and passes on their items in order.
 
@@ -117,7 +137,7 @@ class PlanQueue:
         self._take_time: float | None = None
         self._report_time = -math.inf
 
-    def add_plans(self, message: MemberPlans) -> None:
+    def add_plans(self, message: MemberPlans, preview: PreviewFetch | None = None) -> None:
         if self.has_ended:
             return
         for plan in message.plans:
@@ -131,8 +151,13 @@ class PlanQueue:
             else:
                 continue
             self._fetches[plan.step] = fetch = _Fetch(plan, previous is not None)
-            finish = partial(self._finish_fetch, fetch)
-            fetch.cancel = self._fetcher.start_fetch(plan, message.addresses, finish)
+            if preview and preview.plan == plan and not isinstance(preview.result, Exception):
+                preview.finish = partial(self._finish_preview, fetch, message.addresses)
+                fetch.result, fetch.cancel, preview = preview.result, preview.cancel, None
+            else:
+                self._start_fetch(fetch, message.addresses)
+        if preview:
+            preview.cancel()
         self._end = message.end or self._end
         self._pass_steps()
 
@@ -172,6 +197,18 @@ class PlanQueue:
         self.has_ended = True
         while self._fetches:
             self._fetches.popitem()[1].cancel()
+
+    def _start_fetch(self, fetch: _Fetch, addresses: Mapping[int, PeerAddress]) -> None:
+        finish = partial(self._finish_fetch, fetch)
+        fetch.cancel = self._fetcher.start_fetch(fetch.plan, addresses, finish)
+
+    def _finish_preview(
+        self, fetch: _Fetch, addresses: Mapping[int, PeerAddress], result: ReceivedItems | Exception
+    ) -> None:
+        if not isinstance(result, Exception):
+            self._finish_fetch(fetch, result)
+        elif self._fetches.get(fetch.plan.step) is fetch:
+            self._start_fetch(fetch, addresses)
 
     def _finish_fetch(self, fetch: _Fetch, result: ReceivedItems | Exception) -> None:
         if self._fetches.get(fetch.plan.step) is not fetch:

@@ -303,6 +303,17 @@ class MemberPlans(Message, frozen=True):
     end: Position | None = None  # Set if no step follows. A final checkpoint has this position.
 
 
+class PlanPreview(Message, frozen=True):
+    """A join's likely first plan. The worker fetches its items during the start record's append.
+
+    It delivers them only if the group's first plan is equal.
+    """
+
+    join_number: int
+    plan: MemberPlan
+    addresses: dict[int, PeerAddress]
+
+
 class ReceiptRequest(Message, frozen=True):
     """Asks for a `PlanReceipt` once the member has all its items before `stop_step`."""
 
@@ -385,6 +396,7 @@ CoordinatorMessage = (
     | HostRequest
     | Pong
     | JoinFailure
+    | PlanPreview
     | GroupStart
     | GroupEnd
     | GroupEvent

@@ -102,12 +102,13 @@ class ItemFetcher:
             await self._server.serve_peers(listening_socket)
 
     async def fetch_batch(
-        self, plan: BatchPlan, addresses: Mapping[int, PeerAddress]
+        self, plan: BatchPlan, addresses: Mapping[int, PeerAddress], is_direct: bool = False
     ) -> ReceivedItems:
         """A failure or a cancellation ends all of its requests, and frees their connections.
 
         Raises:
-            MissingItemsError: An owner did not supply its items.
+            MissingItemsError: An owner did not supply its items. With `is_direct`, neither the
+                coordinator nor the transform is used to get them.
         """
         table = np.frombuffer(plan.items, "<i8").reshape(-1, MICROBATCH + 1)
         keys, count = table[:, SLOT : FRAGMENT + 1], len(table)
@@ -124,7 +125,9 @@ class ItemFetcher:
             for index, value in zip(own_indices, values, strict=True):
                 batch.values[index] = value
         tasks = [
-            asyncio.create_task(self._fetch_items(plan.step, batch, o, addresses[o], indices))
+            asyncio.create_task(
+                self._fetch_items(plan.step, batch, o, addresses[o], indices, is_direct)
+            )
             for o, indices in indices_by_owner.items()
         ]
         try:
@@ -157,7 +160,13 @@ class ItemFetcher:
         return msgspec.msgpack.encode(self._source.answer_request(keys))
 
     async def _fetch_items(
-        self, step: int, batch: ReceivedItems, owner: int, address: PeerAddress, indices: list[int]
+        self,
+        step: int,
+        batch: ReceivedItems,
+        owner: int,
+        address: PeerAddress,
+        indices: list[int],
+        is_direct: bool,
     ) -> int:
         """Fill `indices` of `batch`, and return the bytes received.
 
@@ -166,7 +175,9 @@ class ItemFetcher:
         byte_count = 0
         while indices:
             request = batch.keys[indices].tobytes()
-            body = await self._send_request(step, self._first_worker + owner, address, request)
+            body = await self._send_request(
+                step, self._first_worker + owner, address, request, is_direct
+            )
             self.received_byte_count += len(body)
             byte_count += len(body)
             reply = msgspec.msgpack.decode(body, type=ItemReply)
@@ -179,18 +190,20 @@ class ItemFetcher:
                         raise UnencodableError(*value)
                     batch.values[index] = decode_item(value)
                 except UnencodableError as error:
+                    if is_direct:
+                        raise MissingItemsError(f"an item has no encoding: {error}") from None
                     batch.values[index] = error.with_traceback(None)
             indices = indices[count:]
         return byte_count
 
     async def _send_request(
-        self, step: int, worker: int, address: PeerAddress, request: bytes
+        self, step: int, worker: int, address: PeerAddress, request: bytes, is_direct: bool
     ) -> bytes:
         try:
             return await self._client.send_request(worker, address, request, _DIRECT_RETRY_SECONDS)
         except OSError as error:
             problem = f"{address[0]}:{address[1]} ({error!r})"
-        while not (departure := self._relay_end):
+        while not (departure := problem if is_direct else self._relay_end):
             request_id = next(self._relay_ids)
             self._relays[request_id] = relay = asyncio.get_running_loop().create_future()
             self._send_relay(RelayedRequest(worker, request_id, encode_frame(request)))

@@ -187,10 +187,12 @@ class ElasticRun(BaseRun):
         plan: MemberPlan,
         addresses: Mapping[int, PeerAddress],
         finish: Callable[[ReceivedItems | Exception], None],
+        is_preview: bool = False,
     ) -> Callable[[], object]:
         async def fetch_batch() -> None:
+            result: ReceivedItems | Exception
             try:
-                result: ReceivedItems | Exception = await self.fetcher.fetch_batch(plan, addresses)
+                result = await self.fetcher.fetch_batch(plan, addresses, is_preview)
             except Exception as error:
                 result = error
             finish(result)

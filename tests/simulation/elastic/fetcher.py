@@ -26,7 +26,7 @@ class SimulatedFetcher:
         self._process = process
         self._relays, self._relay_ids = {}, itertools.count()
 
-    def start_fetch(self, plan, addresses, finish):
+    def start_fetch(self, plan, addresses, finish, is_preview=False):
         process, is_over = self._process, []
         table = np.frombuffer(plan.items, "<i8").reshape(-1, MICROBATCH + 1)
         keys, owner_ids = table[:, SLOT : FRAGMENT + 1], table[:, OWNER]
@@ -53,7 +53,8 @@ class SimulatedFetcher:
             if owner_id == process.worker:
                 process.call_later(0, self._copy_items, *arguments)
             else:
-                self._request_items(process.simulation.workers[addresses[owner_id][1]], *arguments)
+                owner = process.simulation.workers[addresses[owner_id][1]]
+                self._request_items(owner, *arguments, is_preview)
         if not missing_ids:
             process.call_later(0, end_fetch, batch)
         return partial(is_over.append, True)
@@ -71,7 +72,7 @@ class SimulatedFetcher:
     def _copy_items(self, keys, add_items):
         add_items(self._process.owners.copy_items(keys))
 
-    def _request_items(self, owner, keys, add_items):
+    def _request_items(self, owner, keys, add_items, is_preview):
         process, simulation, is_answered = self._process, self._process.simulation, []
 
         def answer_request():
@@ -86,7 +87,9 @@ class SimulatedFetcher:
                 add_items(result)
 
         def relay_request():
-            if not is_answered:
+            if is_preview:
+                receive_reply(None)
+            elif not is_answered:
                 is_answered.append(True)
                 self._relays[request_id := next(self._relay_ids)] = add_items
                 request = RelayedRequest(owner.worker, request_id, keys.tobytes())

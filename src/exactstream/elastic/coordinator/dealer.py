@@ -4,7 +4,7 @@ import itertools
 import logging
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 
 from exactstream.elastic.coordinator.capacities import Capacities
 from exactstream.elastic.coordinator.ownerships import Deal, Ownership, OwnershipTable
@@ -34,6 +34,7 @@ class Dealer:
         self._members: list[Worker] = []  # Those of the last group.
         self._capacities = Capacities()
         self._failed_workers: set[Worker] = set()
+        self._absent_workers: set[Worker] = set()  # Members that a starting group lacks.
         self._failure_counts: Counter[int] = Counter()  # By split ID.
         self._final_failures: dict[int, OwnerFailure] = {}  # By ownership number.
         self._deal_time = self._sample_time = self._rebalance_time = 0.0
@@ -48,6 +49,21 @@ class Dealer:
         self._deal_time, self._rebalance_time = now, now + _REBALANCE_SECONDS
         self._failed_workers.clear()
         self._failure_counts.clear()
+
+    def expect_group(self, workers: Collection[Worker], now: float) -> None:
+        """Move the splits of the members that a starting group lacks, until `end_expectation`.
+
+        Without a member among `workers`, the present group may be healthy.
+        """
+        absent = set(self._members).difference(workers)
+        self._absent_workers = absent if len(absent) < len(self._members) else set()
+        for worker in self._members:
+            if worker in self._absent_workers:
+                self._table.revoke_worker(worker)
+                self._deal_time = now
+
+    def end_expectation(self) -> None:
+        self._absent_workers = set()
 
     def readmit_worker(self, worker: Worker) -> None:
         self._members = [worker if w.worker_id == worker.worker_id else w for w in self._members]
@@ -141,7 +157,8 @@ class Dealer:
 
     def _list_usable_workers(self) -> list[Worker]:
         workers = (*self._members, *self.servers)
-        return [w for w in workers if w.is_connected and w not in self._failed_workers]
+        excluded = self._failed_workers | self._absent_workers
+        return [w for w in workers if w.is_connected and w not in excluded]
 
     def _list_capacities(self) -> dict[Worker, float]:
         """Return the workers that may get splits, in the order in which they do."""

@@ -67,6 +67,7 @@ class Group:
         position: Position,
         timeouts: TimeoutOptions,
         now: float,
+        planner: StepPlanner | None = None,
     ) -> None:
         """`position` is that of `join.step`, or the last one in the log."""
         job, world_size = apply_world_size(settings.job, join.world_size), join.world_size
@@ -90,7 +91,7 @@ class Group:
             production.omitted_steps,
             production.skipped_steps,
         )
-        self._planner = StepPlanner(production, world_size, settings.balance)
+        self._planner = planner or StepPlanner(production, world_size, settings.balance)
         self.stream = PlanStream(
             job,
             production,

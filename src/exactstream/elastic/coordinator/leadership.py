@@ -27,6 +27,8 @@ from exactstream.elastic.coordinator.group import Group
 from exactstream.elastic.coordinator.group_start import GroupStarter, refuse_other_settings
 from exactstream.elastic.coordinator.log_replica import LogReplica
 from exactstream.elastic.coordinator.open_checkpoints import OpenCheckpoints
+from exactstream.elastic.coordinator.plans import StepPlanner
+from exactstream.elastic.coordinator.preview import GroupPreview
 from exactstream.elastic.coordinator.production import Production
 from exactstream.elastic.coordinator.split_servers import SplitServers
 from exactstream.elastic.coordinator.standbys import Standbys
@@ -103,6 +105,7 @@ class Leadership:
         self._complete_groups: deque[PendingGroup] = deque()
         self._starter: GroupStarter | None = None
         self._weight_changer: WeightChanger | None = None  # Of `production`.
+        self._preview: GroupPreview | None = None  # Of the group of `_starter`.
         self._standbys = Standbys(coordinator_id)
         self._last_group: Group | None = None
         self._open_checkpoints = OpenCheckpoints()
@@ -349,6 +352,21 @@ class Leadership:
         if position and starter.record:
             self._starter = None
             self._start_group(starter, position, now)
+        elif position and self.production:
+            if not self._preview:
+                arguments = (self._settings, starter.group, self.production, position, now)
+                self._preview = GroupPreview(*arguments)
+                if self.group and self.production.table.unchecked_splits:
+                    self.group.stream.suspend_offers(now)
+            self._preview.send_plans()
+
+    def _end_preview(self) -> StepPlanner | None:
+        """Return its planner, unless the log in memory has been replaced."""
+        preview, self._preview = self._preview, None
+        if not preview:
+            return None
+        preview.production.dealer.end_expectation()
+        return preview.planner if preview.production is self.production else None
 
     def _request_start(self, group: PendingGroup, point: ResumePoint, replica: LogReplica) -> None:
         if len(group.list_waiting_workers()) < group.member_count:
@@ -390,6 +408,7 @@ class Leadership:
 
     def _fail_start(self, starter: GroupStarter, error: BaseException) -> None:
         self._starter = None
+        self._end_preview()
         if starter.record and not starter.record.exception():
             self._end_group(GroupError("a newer group has started"))
         elif starter.record and starter.record.exception() is error:
@@ -411,7 +430,7 @@ class Leadership:
             starter.group.list_waiting_workers(),
         )
         self._end_group(GroupError(f"group {join.group_id!r} has replaced this one"))
-        is_takeover = not self.production
+        is_takeover, planner = not self.production, self._end_preview()
         production = self.production or Production(self._group_log.job, point, replica, position)
         self.production = production
         production.start_group(run_number, list(members.values()), position, now)
@@ -423,7 +442,15 @@ class Leadership:
                 self._group_log.store, job, point, production.weight_queue, self._submit_log_task
             )
         self.group = self._last_group = group = Group(
-            run_number, self._settings, join, members, production, position, self._timeouts, now
+            run_number,
+            self._settings,
+            join,
+            members,
+            production,
+            position,
+            self._timeouts,
+            now,
+            planner,
         )
         self._run_numbers.add(run_number)
         group.checkpoints = GroupCheckpoints(

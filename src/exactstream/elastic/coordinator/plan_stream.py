@@ -86,8 +86,9 @@ class PlanStream:
 
         The reads for all planned steps would delay them, and the next start record.
         """
-        self._suspension = (self._consumed_step + 2, now + _SUSPENSION_SECONDS)
-        self._is_window_due = True
+        if not self._suspension:
+            self._suspension = (self._consumed_step + 2, now + _SUSPENSION_SECONDS)
+            self.update_window()
 
     def resume_offers(self) -> None:
         self._suspension, self._is_window_due = None, True

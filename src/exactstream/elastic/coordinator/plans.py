@@ -66,12 +66,19 @@ class StepPlanner:
         self._world_size = world_size
         self._balance = balance
         self._awaited_key: object = None
+        self._last_step: tuple[object, PlannedStep] | None = None  # A preview's is planned again.
 
     def plan_step(self, extent: StepExtent) -> PlannedStep | None:
         """Return None until all items are offered."""
-        production, world_size, log = self._production, self._world_size, self._production.log
         if not self._has_offers(extent):
             return None
+        key = (extent, self._production.table.version)
+        if not (self._last_step and self._last_step[0] == key):
+            self._last_step = key, self._assign_items(extent)
+        return self._last_step[1]
+
+    def _assign_items(self, extent: StepExtent) -> PlannedStep:
+        production, world_size, log = self._production, self._world_size, self._production.log
         records, worker_ids = production.offers.select_records(extent.start_item, extent.stop_item)
         indices, microbatches, offsets, summary = assign_step(
             records, log.split_count, world_size, self._balance
@@ -101,7 +108,7 @@ class StepPlanner:
         """Takes constant time per call on average, so that it can follow every offer."""
         table = self._production.table
         bounds = extent.start_item, extent.dropped_items.stop or extent.stop_item
-        if table.unchecked_splits:
+        if table.unchecked_splits or not self._production.has_owners(extent.start_item):
             return False
         if self._awaited_key != (key := (bounds, table.version)):
             self._awaited_key, self.awaited_ownerships = key, list(table.by_number.values())

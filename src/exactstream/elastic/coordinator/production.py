@@ -117,6 +117,10 @@ class Production:
                 self._add_ownership(ownership)
                 self._known_phase_index = max(self._known_phase_index, holding.phase_index)
 
+    def has_owners(self, item_number: int) -> bool:
+        """Return whether all items from `item_number` on have owners, or are about to get them."""
+        return item_number >= self._position.item_number
+
     def set_window(self, window: Window, position: Position) -> None:
         """`position` is a step boundary in the log, before which no plan is due."""
         self._set_position(position)
