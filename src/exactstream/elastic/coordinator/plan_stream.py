@@ -155,7 +155,7 @@ class PlanStream:
         released = self._find_position(min(slowest_step - _KEPT_STEP_COUNT, unsent_step))
         for step in [step for step in self._extents if step < released.step]:
             del self._extents[step]
-        for step in [step for step in self._requests if step < max(slowest_step, released.step)]:
+        for step in [s for s in self._requests if s < max(slowest_step - 1, released.step)]:
             del self._requests[step]
         # A slower member has its items, or requests them. The last taken step may be aborted.
         needed = self._find_position(min(self._consumed_step - 1, unsent_step, *self._requests))

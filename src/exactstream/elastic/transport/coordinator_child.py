@@ -6,6 +6,7 @@ import hmac
 import logging
 import os
 import socket
+import sys
 from collections.abc import Callable
 from concurrent.futures import Future
 from typing import Any, cast
@@ -220,6 +221,7 @@ class _CoordinatorServer:
 def serve_coordinator(link: Link, create_coordinator: Callable[..., Any]) -> None:
     """`create_coordinator` takes the arguments of `GroupCoordinator`."""
     gc.set_threshold(100_000)  # A join or a commit creates objects for every worker, in no cycle.
+    sys.setswitchinterval(0.0005)  # A start record's thread runs beside the first step's planning.
     raise_descriptor_limit(_DESCRIPTOR_LIMIT)
     forward_log_records(link.send_log_record)
     link.handle_message(_CoordinatorServer(link, create_coordinator))
