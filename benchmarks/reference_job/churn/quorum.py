@@ -39,6 +39,7 @@ from benchmarks.reference_job.churn.schedule import (
     MACHINE_WORKER_COUNT,
     OUTAGE_SECONDS,
     PAUSE_SECONDS,
+    SILENCE_SECONDS,
     ZONE_COUNT,
     Event,
 )
@@ -72,6 +73,8 @@ class QuorumService:
         self._machines: dict[Connection, int] = {}
         self._ready: dict[int, set[Connection]] = {}  # By machine that starts or is paused.
         self._paused: list[int] = []
+        self._host_indices: dict[int, int] = {}  # By machine.
+        self._expects_failure = False
         self._members: list[Connection] = []  # By rank.
         self._arrivals: dict[Connection, Arrival] = {}
         self._noticed: frozenset[int] = frozenset()  # They get the notice with the next release.
@@ -103,6 +106,8 @@ class QuorumService:
         while True:
             while len(self._arrivals) < len(self._members):
                 self._receive_messages()
+                if self._expects_failure and time.time() > self._start_time + SILENCE_SECONDS:
+                    self._drop_silent_host()
             arrivals = [self._arrivals[member] for member in self._members]
             if errors := [arrival.error for arrival in arrivals if arrival.error]:
                 if (error_count := error_count + 1) > _MAX_GROUP_ERROR_COUNT:
@@ -119,6 +124,21 @@ class QuorumService:
                 return False
             else:
                 self._finish_step(arrivals, change)
+
+    def _drop_silent_host(self) -> None:
+        """Abort the step if all missing members are on one host."""
+        missing = (member for member in self._members if member not in self._arrivals)
+        if len(hosts := {self._host_indices[self._machines[member]] for member in missing}) != 1:
+            return
+        lost = [m for m in self._members if self._host_indices[self._machines[m]] in hosts]
+        self._members = [member for member in self._members if member not in lost]
+        arrivals = [self._arrivals[member] for member in self._members]
+        self._write_entry(self._summarize_step(arrivals, is_kept=False))
+        for connection in (*lost, self._hosts.pop(hosts.pop())):
+            self._close_connection(connection)
+        self._expects_failure, name = False, f"fail:{len(lost)}"
+        self._write_entry(ChangeEntry(name, time.time()))
+        self._start_group(Change(name, aborts_step=True), time.time())
 
     def _finish_step(self, arrivals: list[Arrival], change: Change | None) -> None:
         if {arrival.step for arrival in arrivals} != {self._step}:
@@ -140,7 +160,8 @@ class QuorumService:
         self._start_time, self._arrivals = end_time, {}
         releases = [encode_message(Release(end_time, action)) for action in ("", "notice")]
         for member in self._members:
-            member.socket.sendall(releases[self._machines[member] in self._noticed])
+            with suppress(OSError):  # The next barrier shows a lost member.
+                member.socket.sendall(releases[self._machines[member] in self._noticed])
         self._noticed = frozenset()
 
     def _start_group(self, change: Change, end_time: float) -> None:
@@ -219,6 +240,11 @@ class QuorumService:
             yield from _wait_until(time.time() + settings.notice_seconds)
             yield Change(name, leaving)
             return
+        if event.action == "fail":
+            self._expects_failure = True
+            while self._expects_failure:
+                yield None
+            return
         yield from _wait_until(change_time)
         if event.action in ("kill", "pause"):
             leaving = self._choose_machines(event)
@@ -271,7 +297,9 @@ class QuorumService:
         hosts = sorted(self._hosts)
         hosts = hosts[1:] or hosts  # This service needs the first host's cores.
         for order in orders:
-            self._hosts[hosts[order.machine % len(hosts)]].send_message(order)
+            if order.action == "start":
+                self._host_indices[order.machine] = hosts[order.machine % len(hosts)]
+            self._hosts[self._host_indices[order.machine]].send_message(order)
         return frozenset(order.machine for order in orders)
 
     def _are_ready(self, machines: frozenset[int]) -> bool:
@@ -281,7 +309,7 @@ class QuorumService:
         if time.time() > self._deadline:
             absent = {self._machines[m] for m in self._members if m not in self._arrivals}
             raise JobFailure(f"timeout at step {self._step}, waiting for machines {sorted(absent)}")
-        for key, _ in self._selector.select(1):
+        for key, _ in self._selector.select(0.2):
             if key.fileobj is self._listener:
                 connection = Connection(self._listener.accept()[0])
                 self._selector.register(connection.socket, selectors.EVENT_READ, connection)
@@ -303,10 +331,15 @@ class QuorumService:
                 self._machines[connection] = message.machine
             self._ready[self._machines[connection]].add(connection)
 
+    def _close_connection(self, connection: Connection) -> None:
+        if connection.socket.fileno() >= 0:
+            self._selector.unregister(connection.socket)
+            connection.socket.close()
+
     def _remove_connection(self, connection: Connection) -> None:
-        self._selector.unregister(connection.socket)
-        connection.socket.close()
-        if connection in self._members or connection in self._hosts.values():
+        self._close_connection(connection)
+        is_needed = connection in self._members or connection in self._hosts.values()
+        if is_needed and not self._expects_failure:
             machine = self._machines.get(connection, "a host")
             raise JobFailure(f"a survivor has exited at step {self._step}, on machine {machine}")
 

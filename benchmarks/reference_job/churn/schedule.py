@@ -6,12 +6,14 @@ MACHINE_WORKER_COUNT = 8
 ZONE_COUNT = 3
 PAUSE_SECONDS = 1.0  # The trainer's own, at each change.
 OUTAGE_SECONDS = 60
+SILENCE_SECONDS = 2.0  # After which the trainer drops a host that has missed a barrier.
 ACTIONS = {
     "join": "new machines join at once; paused ones return first",
     "return": "likewise, but in three waves, each of which is a change",
     "kill": "machines get SIGKILL during a step, which is aborted",
     "pause": "likewise with SIGSTOP, so their connections stay open and silent",
     "notice": "machines call announce_departure, and get SIGKILL after the notice and a step",
+    "fail": "steps go on until the operator cuts off a host, which is then dropped with the step",
     "abort": "a step is aborted, and the same workers join again",
     "outage": f"the store closes every connection for {OUTAGE_SECONDS} s; no group changes",
     "none": "nothing happens, which shows the waits of the steady state",

@@ -31,6 +31,15 @@ _CLOSE_SECONDS = 20  # A worker that takes longer prints its stacks.
 _METRICS_INTERVAL = 10
 
 
+def _list_descendants(process_id: int) -> list[int]:
+    """psutil reads all processes of the host, which delayed the kill of a zone by up to 1 s."""
+    children = []
+    for path in Path(f"/proc/{process_id}/task").glob("*/children"):
+        with suppress(OSError):  # The thread has ended.
+            children += map(int, path.read_text().split())
+    return [*children, *(other for child in children for other in _list_descendants(child))]
+
+
 class JoinTimer:
     """Observes the loader's internals for the time table. It changes nothing."""
 
@@ -94,11 +103,9 @@ class ChurnWorker:
         if release.action == "notice":
             self._loader.announce_departure()
         if release.action in ("kill", "pause"):
-            import psutil
-
-            children = psutil.Process().children(recursive=True)
+            children = _list_descendants(os.getpid())
             self._sleep_until(release.time)
-            for process_id in (*(child.pid for child in children), os.getpid()):
+            for process_id in (*children, os.getpid()):
                 with suppress(ProcessLookupError):
                     os.kill(
                         process_id, signal.SIGKILL if release.action == "kill" else signal.SIGSTOP
