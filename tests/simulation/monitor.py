@@ -447,6 +447,9 @@ class Monitor:
             k for k, ranks in run.receivers.items() if k >= step and len(ranks) == worker_count
         ]
         check_equal(set(later) - run.resumed.skipped_rows.keys(), set(), "steps from stop_step on")
+        if step > status.consumed_step:  # A rank may have taken one more step, after skipped ones.
+            while step - 1 in run.resumed.skipped_rows:
+                step += 1
         return step
 
     def _list_run_rows(self, saved, step, origin, *, is_replayed=True):

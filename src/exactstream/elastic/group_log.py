@@ -8,13 +8,11 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from exactstream.checkpoint.bad_row_check import check_segment_names
-from exactstream.checkpoint.bad_rows import encode_bad_rows, iterate_segments
+from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.checkpoint.checkpoint_writer import CheckpointRequest, CheckpointWriter
-from exactstream.checkpoint.history import read_parent
 from exactstream.checkpoint.lineage_store import LineageStore
 from exactstream.checkpoint.log import (
     confirm_new_location,
-    iterate_takeovers,
     read_log_end,
     read_record,
 )
@@ -31,6 +29,7 @@ from exactstream.checkpoint.records import (
 from exactstream.checkpoint.resumption import ResumePoint
 from exactstream.checkpoint.rollback_guard import check_rollback_holds
 from exactstream.checkpoint.run_log import NO_CHECKPOINT, LogUser, RunLogSettings
+from exactstream.elastic.ancestry import Ancestry, get_step
 from exactstream.elastic.launch import create_group_writer_id, parse_launch_id
 from exactstream.elastic.launch_fence import LaunchFence
 from exactstream.errors import (
@@ -41,8 +40,8 @@ from exactstream.errors import (
     RolledBackError,
     RunSupersededError,
 )
-from exactstream.order.batch_sizes import apply_targets, apply_world_size, splice_batch_sizes
-from exactstream.order.state import BadRow, JobSettings, JobState
+from exactstream.order.batch_sizes import apply_targets, apply_world_size
+from exactstream.order.state import JobSettings, JobState
 from exactstream.step_log.positions import ModelPosition
 from exactstream.storage import Store
 
@@ -57,10 +56,6 @@ class GroupRecord(NamedTuple):
 
 def _find_first_step(entry: CheckpointEntry | None) -> int:
     return find_unskipped_step(entry.skipped_steps, entry.step) if entry else 0
-
-
-def _get_step(entry: CheckpointEntry | None) -> int:
-    return entry.step if entry else 0
 
 
 def create_position_error(step: int, first_step: int) -> ConfigurationError:
@@ -190,7 +185,7 @@ class GroupLog(LogUser):
         self._writer = CheckpointWriter(
             self.store, self._reader, record, world_size, [], self._segment_summary
         )
-        return GroupRecord(record.number, is_continuation, _get_step(record.resumed))
+        return GroupRecord(record.number, is_continuation, get_step(record.resumed))
 
     def read_state(self, item_number: int, step: int) -> JobState:
         """Return `StepLog.create_state` for a position that is no longer in memory."""
@@ -203,17 +198,20 @@ class GroupLog(LogUser):
         with self._use_writer(run_number) as writer:
             writer.prepare_commit()
             self.write_file_tables()
-            parent = (last := writer.records.last).latest
+            parent, completed = writer.records.last.latest, list[CheckpointRequest]()
             if not (parent and parent.run_number == run_number):
                 parent = self._prepare_first_commit(writer, requests[0].item_number)
-            start_item, completed = self._get_item(parent), list[CheckpointRequest]()
             for request in requests:
-                abandoned = [] if completed else self._list_abandoned(last, parent)
-                rows = self._read_bad_rows(start_item, request.chunk_start_item, abandoned)
+                if not completed:
+                    rows = self._ancestry.read_bad_rows(parent, request.chunk_start_item)
+                elif (start_item := completed[-1].item_number) != request.chunk_start_item:
+                    rows = self._lineage.read_bad_rows(start_item, request.chunk_start_item)
+                else:
+                    rows = []
                 self._listed_error_types.update(request.state.listed_error_types or ())
                 error_types = tuple(sorted(self._listed_error_types))
                 state = replace(request.state, listed_error_types=error_types)
-                chunks, start_item = encode_bad_rows(rows) + request.chunks, request.item_number
+                chunks = encode_bad_rows(rows) + request.chunks
                 completed.append(request._replace(state=state, chunks=chunks))
             entries = writer.commit_checkpoints(completed, parent)
         self.unsampled_names = ()
@@ -226,6 +224,11 @@ class GroupLog(LogUser):
         if run_number == self._launch_run_number and not self._has_written_file_tables:
             self.write_early_tables()
             self.delete_row_caches()
+
+    @property
+    def _ancestry(self) -> Ancestry:
+        last = self._writer.records.last if self._writer else self._last
+        return Ancestry(self._lineage, last, self._starts)
 
     def _read_point(self) -> ResumePoint:
         latest = self._last and self._last.latest
@@ -317,17 +320,17 @@ class GroupLog(LogUser):
     ) -> None:
         """A group whose position has expired or is unknown must not fence a healthy one."""
         latest = self._get_latest()
-        if latest and self._is_after(latest, step, item_number):
+        if latest and self._ancestry.is_after(latest, step, item_number):
             if item_number is None:
                 self._lineage.read_log(step=step)
             else:
                 self._lineage.check_item(item_number)
         if position and item_number is not None and position.lineage_id != self._lineage_id:
-            entry = self._find_ancestor(latest, step, item_number)
+            entry = self._ancestry.find_ancestor(latest, step, item_number)
             is_comparable = entry and entry.lineage_id == position.lineage_id
             has_other_item = entry and is_comparable and entry.item_number != position.item_number
-            if step != _get_step(entry) or has_other_item:
-                raise create_position_error(step, _get_step(entry))
+            if step != get_step(entry) or has_other_item:
+                raise create_position_error(step, get_step(entry))
 
     def _create_group_record(
         self, world_size: int, step: int, item_number: int | None, position: ModelPosition | None
@@ -336,11 +339,12 @@ class GroupLog(LogUser):
         latest = self._get_latest()
         resumed, settings = latest, apply_world_size(self.job, world_size)
         if self.job.is_elastic:
-            model_run = self._find_model_run(position)
-            resumed = self._find_model_checkpoint(model_run, step, item_number)
-            settings = self._splice_model_sizes(
-                settings, model_run, range(_get_step(resumed), step)
+            run = (ancestry := self._ancestry).find_model_run(position)
+            head = (
+                run.resumed if run and self._launch_run_number and run.latest == latest else latest
             )
+            resumed = ancestry.find_model_checkpoint(head, run, step, item_number)
+            settings = ancestry.splice_model_sizes(settings, run, range(get_step(resumed), step))
         is_rewound = resumed != latest
         group = GroupOrigin(
             self._fence.launch_time,
@@ -356,53 +360,6 @@ class GroupLog(LogUser):
         return replace(
             record, writer_id=writer_id, time=time.time(), settings=settings, group=group
         )
-
-    def _find_model_run(self, position: ModelPosition | None) -> StartRecord | None:
-        """Return the run that delivered the model's last step. By default it is the last run."""
-        is_own = position and position.lineage_id == self._lineage_id
-        if position and is_own and (start := self._find_start(position.run_number)):
-            return start
-        if self._fence.start and self._launch_run_number:
-            return self._fence.start
-        records = iterate_takeovers(self.store, self._last, 0)
-        return next((record for record in records if isinstance(record, StartRecord)), None)
-
-    def _find_start(self, run_number: int) -> StartRecord | None:
-        if not 0 < run_number < self._next_number:
-            return None
-        record = self._starts.get(run_number) or read_record(self.store, run_number)
-        return record if isinstance(record, StartRecord) else None
-
-    def _find_model_checkpoint(
-        self, model_run: StartRecord | None, step: int, item_number: int | None
-    ) -> CheckpointEntry | None:
-        """Return the newest of the latest checkpoint and its ancestors that the model continues.
-
-        A run after `model_run` may have cut other steps, and so may one that it has abandoned.
-        """
-        head = self._get_latest()
-        if model_run and self._launch_run_number and model_run.latest == head:
-            head = model_run.resumed
-        entry = self._find_ancestor(head, step, item_number)
-        if not model_run or (_get_step(entry), self._get_item(entry)) == (step, item_number):
-            return entry
-        while entry and entry.run_number > model_run.number and self._get_item(entry):
-            entry = self._read_parent(entry)
-        if entry and entry.run_number < model_run.number and self._get_item(entry):
-            resumed = model_run.resumed
-            return self._find_ancestor(entry, _get_step(resumed), self._get_item(resumed))
-        return entry
-
-    def _splice_model_sizes(
-        self, settings: JobSettings, run: StartRecord | None, steps: range
-    ) -> JobSettings:
-        """Return `settings` with the batch sizes that the model of `run` has had in `steps`."""
-        while steps and run and run.settings:
-            first_step = min(max(steps.start, _get_step(run.resumed)), steps.stop)
-            settings = splice_batch_sizes(run.settings, settings, range(first_step, steps.stop))
-            if (steps := range(steps.start, first_step)) and run.resumed:
-                run = self._find_start(run.resumed.run_number)
-        return settings
 
     def _append_group_record(self, record: StartRecord) -> bool:
         if not (self._launch_run_number and self._last):
@@ -434,42 +391,16 @@ class GroupLog(LogUser):
     def _create_group_error(self) -> GroupError:
         return GroupError(f"a newer group has superseded this one in {self.store.location}")
 
-    def _find_ancestor(
-        self, entry: CheckpointEntry | None, step: int, item_number: int | None = None
-    ) -> CheckpointEntry | None:
-        """Return the newest of `entry` and its ancestors that does not lie after the position."""
-        while entry and self._is_after(entry, step, item_number):
-            is_forked = not (entry.parent_id or entry.root_run_number)
-            if is_forked or entry.lineage_id != self._lineage_id:
-                raise CheckpointError(
-                    f"step={step} precedes checkpoint {entry.checkpoint_id}, at which the job was "
-                    "forked or has changed its settings"
-                )
-            entry = self._read_parent(entry)
-        return entry
-
-    def _is_after(self, entry: CheckpointEntry, step: int, item_number: int | None) -> bool:
-        return entry.step > step or (
-            item_number is not None and self._get_item(entry) > item_number
-        )
-
-    def _read_parent(self, entry: CheckpointEntry) -> CheckpointEntry | None:
-        assert self._last
-        return read_parent(
-            self.store, self._writer.records.last if self._writer else self._last, entry
-        )
-
-    def _get_item(self, entry: CheckpointEntry | None) -> int:
-        """A checkpoint of another lineage is the origin of this one."""
-        return entry.item_number if entry and entry.lineage_id == self._lineage_id else 0
-
     def _prepare_first_commit(
         self, writer: CheckpointWriter, item_number: int
     ) -> CheckpointEntry | None:
         """Return the parent. The reads for it are not on the path of a join."""
         start = self._fence.start
         assert start and start.group and start.settings
-        parent, changes = self._find_ancestor(start.resumed, start.group.step, item_number), []
+        parent, changes = (
+            self._ancestry.find_ancestor(start.resumed, start.group.step, item_number),
+            [],
+        )
         step = parent.step if parent else 0
         if start.latest:
             manifest = read_manifest(self.store, start.latest)
@@ -483,29 +414,3 @@ class GroupLog(LogUser):
             changes.append(SettingsChange(step, start.settings, schedule_step=schedule_step))
         writer.changes = changes
         return parent
-
-    def _list_abandoned(
-        self, last: LogRecord, parent: CheckpointEntry | None
-    ) -> list[CheckpointEntry]:
-        """Return the checkpoints after `parent` that a rewind has abandoned, oldest first."""
-        entries, entry = [], last.latest
-        while entry and entry.checkpoint_id != (parent and parent.checkpoint_id):
-            entries.append(entry)
-            entry = self._read_parent(entry)
-        return entries[::-1]
-
-    def _read_bad_rows(
-        self, start_item: int, stop_item: int, abandoned: list[CheckpointEntry]
-    ) -> list[BadRow]:
-        """`abandoned` lists those from `start_item` on, which the step log may no longer have."""
-        if start_item == stop_item:
-            return []
-        if not abandoned:
-            return self._lineage.read_bad_rows(start_item, stop_item)
-        entries = abandoned[: 1 + sum(entry.item_number < stop_item for entry in abandoned)]
-        rows, child = list(iterate_segments(self.store, entries)), entries[-1]
-        other_rows = self._lineage.read_bad_rows(*sorted((child.item_number, stop_item)))
-        if stop_item >= child.item_number:
-            return rows + other_rows
-        later_keys = {(row.source, row.epoch, row.row_id) for row in other_rows}
-        return [row for row in rows if (row.source, row.epoch, row.row_id) not in later_keys]
