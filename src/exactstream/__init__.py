@@ -18,6 +18,7 @@ _LAZY_MODULES = {
     "checkpoint.fork": ("fork_checkpoint",),
     "checkpoint.history": ("iterate_bad_rows", "list_checkpoints", "roll_back_to_checkpoint"),
     "checkpoint.records": ("Checkpoint",),
+    "context_parallel": ("ContextParallelOptions",),
     "formats.csv_options": ("CsvOptions",),
     "checkpoint.weight_requests": ("set_weights",),
     "formats.token_options": ("TokenFileOptions",),
@@ -55,6 +56,7 @@ if TYPE_CHECKING:
     )
     from exactstream.checkpoint.records import Checkpoint
     from exactstream.checkpoint.weight_requests import set_weights
+    from exactstream.context_parallel import ContextParallelOptions
     from exactstream.formats.csv_options import CsvOptions
     from exactstream.formats.token_options import TokenFileOptions
     from exactstream.index.build import build_index
@@ -97,6 +99,7 @@ __all__ = [
     "Batch",
     "Checkpoint",
     "CheckpointError",
+    "ContextParallelOptions",
     "CsvOptions",
     "ElasticBatchSize",
     "ExactStreamError",

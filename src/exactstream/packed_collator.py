@@ -1,5 +1,6 @@
 """Turns packed sequences into the inputs of a causal language model."""
 
+import math
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from importlib import import_module
@@ -8,6 +9,11 @@ from typing import Any, Literal
 import numpy as np
 from numpy.typing import NDArray
 
+from exactstream.context_parallel import (
+    ContextParallelOptions,
+    select_document_chunks,
+    select_sequence_chunks,
+)
 from exactstream.errors import ConfigurationError
 from exactstream.order.packing import PackedFragment, PackedSequence
 from exactstream.order.token_fields import IGNORED_LABEL, LABELS_FIELD, choose_dtype
@@ -47,6 +53,8 @@ class PackedCollator:
             multiple of this. With `max_microbatch_tokens`, that limit gives a fixed shape. The
             padding's segments are no longer than the longest item.
         return_tensors: "pt" for PyTorch tensors, or "np" for NumPy arrays.
+        context_parallel: Limits the arrays that have a value per token to one rank's part. It needs
+            `shift_labels=True`. `cu_seqlens` and the payloads still describe the whole batch.
 
     Example:
         The rows `[1, 2, 3]` and `[4, 5]` in a sequence of 6 tokens, with `shift_labels=True`, give
@@ -60,11 +68,19 @@ class PackedCollator:
     flatten: bool = False
     pad_to_multiple_of: int = 1
     return_tensors: Literal["pt", "np"] = "pt"
+    context_parallel: ContextParallelOptions | None = None
 
     def __post_init__(self) -> None:
         check_type("shift_labels", self.shift_labels, bool)
         check_type("flatten", self.flatten, bool)
         check_integer("pad_to_multiple_of", self.pad_to_multiple_of, 1)
+        if self.context_parallel is not None:
+            check_type("context_parallel", self.context_parallel, ContextParallelOptions)
+            if not self.shift_labels:
+                raise ConfigurationError(
+                    "context_parallel needs shift_labels=True, because the target of a rank's "
+                    "last token is on another rank"
+                )
         if self.return_tensors not in ("pt", "np"):
             raise ConfigurationError(
                 f"return_tensors must be 'pt' or 'np', got {self.return_tensors!r}"
@@ -80,7 +96,11 @@ class PackedCollator:
         _check_sequences(sequences)
         lengths = [len(sequence.token_ids) for sequence in sequences]
         is_flat = self.flatten or any(type(sequence) is PackedFragment for sequence in sequences)
-        if is_flat and (padding_count := -sum(lengths) % self.pad_to_multiple_of):
+        multiple, parallel = self.pad_to_multiple_of, self.context_parallel
+        if parallel:
+            is_flat |= parallel.divides_documents  # That layout adds its own padding.
+            multiple = 1 if parallel.divides_documents else math.lcm(multiple, parallel.chunk_count)
+        if is_flat and (padding_count := -sum(lengths) % multiple):
             # A longer segment could exceed the model's positions, and its attention is quadratic.
             size = max(lengths)
             sizes = [min(size, count) for count in range(padding_count, 0, -size)]
@@ -95,8 +115,17 @@ class PackedCollator:
         arrays = {name: array.reshape(shape) for name, array in arrays.items()}
         is_start = is_start.reshape(shape)
         arrays["position_ids"] = compute_positions(is_start)
-        offsets = _compute_segment_offsets(is_start).astype(np.int32)
         scalars = {}
+        segment_offsets = _compute_segment_offsets(is_start)
+        offsets = segment_offsets.astype(np.int32)
+        if parallel and parallel.divides_documents:
+            arrays, padded_offsets = select_document_chunks(
+                arrays, segment_offsets, parallel, self.pad_to_multiple_of
+            )
+            arrays["cu_seqlens_padded"] = padded_offsets.astype(np.int32)
+            scalars = {"max_seqlen": int(np.diff(padded_offsets).max())}
+        elif parallel:
+            arrays = select_sequence_chunks(arrays, parallel)
         if self.shift_labels:
             arrays["cu_seqlens"] = offsets
         else:

@@ -14,6 +14,7 @@ with mock.patch.object(sys, "path", [str(EXAMPLES_DIRECTORY), *sys.path]):
     from common import tokenize_row
     from language_model import LanguageModel
     from packed_transformer import PackedTransformer
+    from train_context_parallel import PACKING, AttentionModel
 
 
 def train_model(model, optimizer, batches):
@@ -67,12 +68,25 @@ def list_fragment_row_ids(batch):
 def train_packed_reference(corpus, transform=common.tokenize_document):
     torch.set_num_threads(1)
     torch.manual_seed(0)
-    model, steps = PackedTransformer(), []
-    optimizer = torch.optim.AdamW(model.parameters(), lr=1e-3)
-    for batch in read_packed_batches(corpus, transform):
+    return train_packed_model(PackedTransformer(), read_packed_batches(corpus, transform))
+
+
+def train_packed_model(model, batches):
+    optimizer, steps = torch.optim.AdamW(model.parameters(), lr=1e-3), []
+    for batch in batches:
         loss = model(batch.collated) / (batch.collated["labels"] != -100).sum()
         loss.backward()
         optimizer.step()
         optimizer.zero_grad()
         steps.append(GlobalStep(batch.step, 1, list_fragment_row_ids(batch), loss.item()))
     return steps
+
+
+def train_context_parallel_reference(corpus):
+    torch.manual_seed(0)
+    arguments = {"transform": common.tokenize_document, "packing": PACKING}
+    collator = PackedCollator(shift_labels=True, flatten=True)
+    with Loader(
+        corpus.index_location, global_batch_size=16, collate=collator, **arguments
+    ) as loader:
+        return train_packed_model(AttentionModel(), loader)

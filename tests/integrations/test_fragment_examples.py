@@ -25,6 +25,7 @@ from tests.integrations.reference import (
     common,
     list_fragment_row_ids,
     read_packed_batches,
+    train_context_parallel_reference,
     train_packed_reference,
 )
 
@@ -95,6 +96,20 @@ def test_fsdp_resized_from_8_to_3_workers(packed_corpus, small_corpus, tmp_path,
     batches = read_packed_batches(small_corpus)
     expected_ids = sorted(row_id for batch in batches for row_id in list_fragment_row_ids(batch))
     assert passes and all(sorted(row_ids) == expected_ids for row_ids in passes.values())
+
+
+def test_context_parallel_job_killed_and_resized(packed_corpus, tmp_path):
+    command = ("train_context_parallel.py", packed_corpus.index_location, tmp_path)
+    with Job(*command, "--checkpoint-interval=6", "--context-parallel-size=1") as job:
+        job.start_workers(2)
+        job.read_through_step(7)
+        job.wait_until(lambda: find_saved_step(tmp_path))
+        job.kill_processes(job.processes)
+        records = job.read_remaining_records()
+    records += run_workers(3, *command, "--context-parallel-size=3", MICROBATCH_OPTION)
+    steps = merge_ranks(records)
+    assert_same_training(steps, train_context_parallel_reference(packed_corpus))
+    assert list_step_numbers(steps, 1)[0] > 0
 
 
 def test_lightning_killed_and_resized(packed_corpus, tmp_path):

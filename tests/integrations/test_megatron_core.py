@@ -9,14 +9,21 @@ import pytest
 
 pytest.importorskip("megatron.core")
 
-from megatron.core import parallel_state
+from megatron.core import parallel_state, utils
 from megatron.core.datasets.gpt_dataset import GPTDataset, GPTDatasetConfig
 from megatron.core.datasets.indexed_dataset import IndexedDataset
 from megatron.core.datasets.utils import Split
 from megatron.core.tokenizers.text.libraries import NullTokenizer
 from torch import distributed
+from torch.nn import functional
 
-from exactstream import BalanceOptions, Loader, PackingOptions
+from exactstream import (
+    BalanceOptions,
+    ContextParallelOptions,
+    Loader,
+    PackedCollator,
+    PackingOptions,
+)
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.megatron import MegatronLoader, SampleOptions
 from tests.integrations.megatron_corpus import (
@@ -26,6 +33,7 @@ from tests.integrations.megatron_corpus import (
     index_in_dataset_order,
     write_token_files,
 )
+from tests.integrations.test_packed_collator import TOKEN_KEYS, create_random_sequences
 from tests.support.loader_jobs import create_corpus
 
 
@@ -216,3 +224,32 @@ def test_step_cannot_start_inside_another(tmp_path):
         next(iterator := loader.create_iterator())
         with pytest.raises(ConfigurationError, match="2 microbatches of the last one unread"):
             iterator.start_step()
+
+
+@pytest.mark.parametrize(("rank", "size"), [(0, 2), (1, 2), (1, 3)])
+def test_context_parallel_parts_equal_those_of_megatron(monkeypatch, rank, size):
+    monkeypatch.setattr(parallel_state, "get_context_parallel_world_size", lambda: size)
+    monkeypatch.setattr(parallel_state, "get_context_parallel_rank", lambda: rank)
+    sequences = create_random_sequences()
+
+    def collate_part(layout):
+        part = ContextParallelOptions(rank, size, layout)
+        return PackedCollator(shift_labels=True, context_parallel=part)(sequences)
+
+    whole = PackedCollator(shift_labels=True)(sequences)
+    part, document_part = collate_part("head_tail"), collate_part("document_head_tail")
+    expected = utils.get_batch_on_this_cp_rank({name: whole[name] for name in TOKEN_KEYS})
+    assert all(part[name].tolist() == expected[name].tolist() for name in TOKEN_KEYS)
+    # Transformer Engine, which needs a GPU, divides each padded document in that way.
+    lengths, padded_lengths = whole["cu_seqlens"].diff(), document_part["cu_seqlens_padded"].diff()
+    assert document_part["cu_seqlens"].tolist() == whole["cu_seqlens"].tolist()
+    assert padded_lengths.tolist() == (lengths + -lengths % (2 * size)).tolist()
+    assert document_part["max_seqlen"] == padded_lengths.max()
+    for name in TOKEN_KEYS:
+        documents = {
+            index: functional.pad(values, (0, -values.shape[1] % (2 * size)), value=padding)
+            for index, values in enumerate(whole[name].view(1, -1).split(lengths.tolist(), dim=1))
+            for padding in [-100 * (name == "labels")]
+        }
+        chunks = utils.get_batch_on_this_cp_rank(documents).values()
+        assert document_part[name][0].tolist() == [v for chunk in chunks for v in chunk[0].tolist()]

@@ -7,15 +7,30 @@ from itertools import islice
 import numpy as np
 import pytest
 import torch
-from transformers import LlamaConfig, LlamaForCausalLM
+from torch.distributed.tensor.experimental._attention import _HeadTailLoadBalancer
+from transformers import (
+    CLIPVisionConfig,
+    LlamaConfig,
+    LlamaForCausalLM,
+    LlavaConfig,
+    LlavaForConditionalGeneration,
+)
 
-from exactstream import BalanceOptions, Loader, PackedCollator, PackedSequence, PackingOptions
+from exactstream import (
+    BalanceOptions,
+    ContextParallelOptions,
+    Loader,
+    PackedCollator,
+    PackedSequence,
+    PackingOptions,
+)
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.fixed_microbatches import MicrobatchReader
 from tests.support.loader_jobs import create_corpus, run_ranks
 from tests.support.progress import save_progress
 
 SEQUENCE = PackedSequence(np.array([1, 2, 3, 4, 5, 0], np.int32), [0, 3, 5], [8, 9], [0, 0], 1)
+TOKEN_KEYS = ("input_ids", "labels", "position_ids", "weights")
 
 
 def tokenize_row(row):
@@ -184,3 +199,99 @@ def test_every_rank_gets_the_same_number_of_full_microbatches(
     assert (
         sum(item.document_boundaries[-1] for items in microbatches for item in items) == token_count
     )
+
+
+def create_random_sequences(length=24):
+    generator, sequences = np.random.default_rng(0), []
+    for index in range(3):
+        boundaries = [0, *sorted(generator.choice(range(1, length + 1), 4, replace=False))]
+        token_ids, fields = (
+            1 + index * length + np.arange(length),
+            {"weights": generator.random(length)},
+        )
+        padding_count = length - boundaries[-1]
+        sequences.append(
+            PackedSequence(token_ids, boundaries, [0] * 4, [0] * 4, padding_count, fields)
+        )
+    return sequences
+
+
+def collate_parts(sequences, size, layout, **options):
+    parts = (ContextParallelOptions(rank, size, layout) for rank in range(size))
+    return [
+        PackedCollator(shift_labels=True, context_parallel=p, **options)(sequences) for p in parts
+    ]
+
+
+@pytest.mark.parametrize("size", [1, 2, 3])
+@pytest.mark.parametrize("layout", ["contiguous", "head_tail"])
+def test_context_parallel_parts_equal_those_of_pytorch(layout, size):
+    whole = PackedCollator(shift_labels=True)(sequences := create_random_sequences())
+    indices = torch.arange(24)
+    if layout == "head_tail":
+        (indices,) = _HeadTailLoadBalancer(24, size, "cpu")._generate_indices()
+    for part, own in zip(collate_parts(sequences, size, layout), indices.chunk(size), strict=True):
+        assert all(torch.equal(part[name], whole[name][:, own]) for name in TOKEN_KEYS)
+        assert torch.equal(part["cu_seqlens"], whole["cu_seqlens"])
+
+
+@pytest.mark.parametrize("layout", ["contiguous", "head_tail", "document_head_tail"])
+def test_flat_context_parallel_parts_have_each_target_once(layout):
+    def list_targets(batches):
+        columns = (torch.cat([batch[name].flatten() for batch in batches]) for name in TOKEN_KEYS)
+        return sorted(entry for entry in torch.stack(list(columns), 1).tolist() if entry[1] != -100)
+
+    sequences = create_random_sequences(23)
+    parts = collate_parts(sequences, 3, layout, flatten=True, pad_to_multiple_of=8)
+    assert list_targets(parts) == list_targets([PackedCollator(shift_labels=True)(sequences)])
+    total = parts[0].get("cu_seqlens_padded", parts[0]["cu_seqlens"])[-1].item()
+    assert {part["input_ids"].shape for part in parts} == {(1, total // 3)}
+    assert total % 24 == 0
+
+
+def test_invalid_context_parallel_options():
+    with pytest.raises(ConfigurationError, match="rank must be at most 1, got 2"):
+        ContextParallelOptions(2, 2)
+    with pytest.raises(ConfigurationError, match=r"layout must be one of .* got 'ring'"):
+        ContextParallelOptions(0, 2, "ring")
+    with pytest.raises(ConfigurationError, match="needs shift_labels=True"):
+        PackedCollator(shift_labels=False, context_parallel=ContextParallelOptions(0, 2))
+    with pytest.raises(ConfigurationError, match="multiple of 4, got 6"):
+        collate_parts([SEQUENCE], 2, "head_tail")
+
+
+@pytest.mark.parametrize("unit", [None, "fragment"])
+def test_vision_model_gives_each_packed_row_its_own_images(tmp_path, unit):
+    def encode_row(row):
+        count = row["id"] % 3  # An image has 4 patches, whose tokens have the ID 32.
+        pixels = torch.randn(count, 3, 8, 8, generator=torch.Generator().manual_seed(row["id"]))
+        token_ids = [32] * 4 * count + tokenize_row(row)
+        return {"input_ids": token_ids, "pixel_values": pixels if count else None}
+
+    torch.manual_seed(0)
+    sizes = {"hidden_size": 16, "intermediate_size": 16, "num_hidden_layers": 2}
+    sizes["num_attention_heads"] = 2
+    vision_config = CLIPVisionConfig(image_size=8, patch_size=4, **sizes)
+    config = LlavaConfig(
+        vision_config=vision_config,
+        text_config=LlamaConfig(vocab_size=33, **sizes),
+        image_token_index=32,
+    )
+    model = LlavaForConditionalGeneration(config).eval()
+    options = {"overlong_rows": "reject", "payload_fields": ["pixel_values"]}
+    with Loader(
+        create_corpus(tmp_path, 60),
+        global_batch_size=4,
+        transform=encode_row,
+        packing=PackingOptions(32, None, split_documents=False, **options),
+        balance=unit and BalanceOptions(unit=unit),
+        collate=PackedCollator(shift_labels=False, flatten=True),
+    ) as loader:
+        batch = next(loader)
+    logits, offset = model(**batch.collated).logits[0], 0
+    for sequence in batch.rows:
+        for row_id, start in zip(sequence.row_ids, sequence.document_boundaries, strict=False):
+            row = encode_row({"id": row_id})
+            (expected,) = model(torch.tensor([row["input_ids"]]), row["pixel_values"]).logits
+            torch.testing.assert_close(logits[offset + start :][: len(expected)], expected)
+        offset += len(sequence.token_ids)

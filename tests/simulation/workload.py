@@ -67,7 +67,8 @@ class Workload:
             global_batch_size=1,
             default_split_count=split_count,
             is_mixture=is_mixture,
-            drop_last=random.random() < 0.2,
+            # `_draw_batch_size` counts the tokens of overlong rows too.
+            drop_last=random.random() < 0.2 and (not packing or packing.overlong_rows == "split"),
             packing=packing,
         )
         # Only a corpus of more than 100 rows has steps that need no confirmation.

@@ -229,7 +229,8 @@ def _collate_sequences(sequences: list[PackedSequence]) -> dict[str, torch.Tenso
     tensors["padding_mask"] = torch.cat(
         [torch.arange(len(item.token_ids)) >= item.document_boundaries[-1] for item in sequences]
     )
-    return {name: tensor.flatten() for name, tensor in tensors.items()}
+    payload_names = {name for item in sequences for payload in item.payloads for name in payload}
+    return {name: t if name in payload_names else t.flatten() for name, t in tensors.items()}
 
 
 def _gather_values(value: Any) -> list[Any]:
