@@ -271,7 +271,11 @@ def test_checkpoints_commit_although_each_model_save_spans_changes(create_job, b
         model_save.set_result(None)
     checkpoints = [{f.result().checkpoint_id for f in futures}.pop() for _, futures in saves]
     saved = list_checkpoints(location)
-    assert [(c.step, c.world_size) for c in saved] == [(2, 1), (4, 2), (6, 3)]
+    assert [(c.step, c.world_size, c.run_number) for c in saved] == [
+        (2, 1, 1),
+        (4, 2, 2),
+        (6, 3, 3),
+    ]
     assert [c.parent_id for c in saved] == [None, *checkpoints[:2]]
     job.close()
     job.join_group(job.start_workers(3), 6)

@@ -172,6 +172,8 @@ class Workload:
             for lengths in epochs[:-1]
         ]
         batch_size = 1 + sum(item_counts) // self._random.randint(3, 12)
+        if (packing := self._settings.packing) and packing.overlong_rows != "split":
+            item_counts.append(1)  # Overlong rows lose tokens.
         return min(batch_size, *item_counts) if self._settings.drop_last else batch_size
 
     def _draw_lengths(self, row_count):

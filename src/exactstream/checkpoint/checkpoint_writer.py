@@ -39,7 +39,7 @@ class CheckpointRequest(NamedTuple):
     lineage_id: str | None = None
     item_number: int = 0
     chunk_start_item: int = 0  # Only of an elastic group.
-    world_size: int | None = None  # That of the group that has reported it, which may have ended.
+    earlier_group: tuple[int, int] | None = None  # Its reporters' run number and world size.
 
 
 class CheckpointWriter:
@@ -150,7 +150,7 @@ class CheckpointWriter:
         )
         if chunks:
             segment = objects.add_object(f"{BAD_ROW_DIRECTORY}/{checkpoint_id}", chunks)
-        world_size = request.world_size or self._world_size
+        earlier_run_number, world_size = request.earlier_group or (0, self._world_size)
         manifest = Manifest(state.phase.order_version, world_size, changes, state)
         reference, last_change = add_manifest(objects, checkpoint_id, manifest)
         new_bad_row_count = sum(chunk.row_count + chunk.dropped_row_count for chunk in chunks)
@@ -175,6 +175,7 @@ class CheckpointWriter:
             lineage_id=request.lineage_id,
             item_number=request.item_number,
             schedule_step=find_next_schedule_step(settings, state),
+            earlier_run_number=earlier_run_number,
             launch_run_number=self._start.group.launch_run_number if self._start.group else 0,
         )
         return entry, last_change

@@ -304,6 +304,7 @@ def _copy_checkpoint(
         parent_id=None,
         run_number=number,
         root_run_number=0,
+        earlier_run_number=0,
         manifest=reference,
         bad_row_segment=segment,
         earlier_bad_row_segment=None,

@@ -110,6 +110,12 @@ class CheckpointEntry(Struct, frozen=True):
     lineage_id: str | None = None  # Of the step log in which it has the position `item_number`.
     item_number: int = 0
     launch_run_number: int = 0  # For an elastic group, the first run of its launch.
+    earlier_run_number: int = 0  # The group that reported it, if that preceded `run_number`.
+
+    @property
+    def saving_run_number(self) -> int:
+        """The run whose workers called `save_checkpoint`."""
+        return self.earlier_run_number or self.run_number
 
     @property
     def last_bad_row_segment(self) -> ObjectReference | None:
@@ -133,7 +139,7 @@ class CheckpointEntry(Struct, frozen=True):
             self.commit_time,
             self.bad_row_count,
             tuple(range(*bounds) for bounds in self.skipped_steps),
-            self.run_number,
+            self.saving_run_number,
             self.world_size,
             self.global_batch_size,
             self.schedule_step,

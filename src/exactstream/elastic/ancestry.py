@@ -69,11 +69,11 @@ class Ancestry:
         A later run may have cut other steps, and so may one that `run` has abandoned.
         """
         entry = self.find_ancestor(head, step, item_number)
-        if not (run and entry) or entry.run_number == run.number:
+        if not (run and entry) or run.number in (entry.run_number, entry.earlier_run_number):
             return entry
         if (entry.step, self.get_item(entry)) == (step, item_number) and self._is_at_start(entry):
             return entry
-        while entry and entry.run_number > run.number and self.get_item(entry):
+        while entry and entry.saving_run_number > run.number and self.get_item(entry):
             entry = self._read_parent(entry)
         if entry and entry.run_number < run.number and self.get_item(entry):
             return self.find_ancestor(entry, get_step(run.resumed), self.get_item(run.resumed))

@@ -289,7 +289,7 @@ class GroupCheckpoints(CheckpointQuorum):
             log.lineage_id,
             item_number,
             start_item,
-            quorum._settings.world_size,
+            None if quorum is self else (quorum._run_number, quorum._settings.world_size),
         )
         self._commits.add_checkpoint(key, request, partial(self._finish_commit, quorum))
 

@@ -9,6 +9,7 @@ import os
 import resource
 import signal
 import sys
+import threading
 from concurrent.futures import Future
 from functools import partial
 from pathlib import Path
@@ -77,7 +78,9 @@ class Worker:
             checkpoint = client.convert_result(saved or None, records.SavedCheckpoint | None)
             self.send_reply(request, future.exception(), checkpoint=checkpoint)
 
-        (model_save := Future()).set_result(None)
+        model_save, seconds = Future(), 1.5 * (request.call_id % 7 == 0)  # Some span a change.
+        (timer := threading.Timer(seconds, model_save.set_result, [None])).daemon = True
+        timer.start()
         commit_after = model_save if request.call_id % 3 else None
         self.loader.save_checkpoint(
             request.keywords, after_batch=self.batch, commit_after=commit_after

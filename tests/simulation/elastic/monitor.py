@@ -346,7 +346,10 @@ class Monitor:
         group_number, count, model_index = json.loads(entry.metadata_json)
         group, key = self._simulation.groups[group_number], (entry.step, count)
         check_equal(entry.run_number, self._run_number, "promise 9: the group that commits")
-        check_equal(entry.world_size, group.world_size, "a checkpoint's world_size")
+        saver = (entry.saving_run_number, entry.world_size)
+        check_equal(
+            saver, (group.run_number, group.world_size), "a checkpoint's run and world_size"
+        )
         if group.run_number != self._run_number:
             self._check_later_groups(group, group.models[model_index])
         check_equal(len(group.reporters[key]), len(group.members), "promise 5: the reports")

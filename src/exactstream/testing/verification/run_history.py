@@ -79,7 +79,7 @@ class _RunHistory:
         self._starts = {r.number: r for r in records if isinstance(r, StartRecord)}
         self._rollbacks = [r for r in reversed(records) if isinstance(r, RollbackRecord)]
         entries = (entry for record in records for entry in record.list_entries())
-        self._saving_run_numbers = {entry.checkpoint_id: entry.run_number for entry in entries}
+        self._saving_run_numbers = {e.checkpoint_id: e.saving_run_number for e in entries}
         self._runs_by_number: dict[int, LoggedRun] = {}
         self._recent_runs: list[LoggedRun] = []  # The most recent last.
         self._previous_run: LoggedRun | None = None
@@ -101,7 +101,7 @@ class _RunHistory:
         if join.group:  # Its launch can have resumed an earlier checkpoint than `entry`.
             return is_later and start.group is not None and start.group.step == join.group.step
         key = resumed.checkpoint_id, resumed.run_number
-        return is_later and (entry.checkpoint_id, entry.run_number) == key
+        return is_later and (entry.checkpoint_id, entry.saving_run_number) == key
 
     def add_original(
         self, fork: ForkRecord, runs: list[LoggedRun], original: "_RunHistory | None"
@@ -171,9 +171,9 @@ class _RunHistory:
             self._apply_rollback(self._rollbacks.pop())
 
     def _apply_rollback(self, record: RollbackRecord) -> None:
-        if not (target := record.latest) or target.run_number not in self._runs_by_number:
+        if not (target := record.latest) or target.saving_run_number not in self._runs_by_number:
             return
-        saving_run = self._runs_by_number[target.run_number]
+        saving_run = self._runs_by_number[target.saving_run_number]
         runs = [r for r in self._recent_runs if r.find_common_step(saving_run) >= target.step]
         # A fork does not know how far its original went.
         runs = [run for run in runs if len(run.steps) and not run.is_inherited] or [saving_run]
