@@ -14,3 +14,11 @@ def reject_bad_row(row: dict) -> dict:
 
 def is_good_row(row: dict) -> bool:
     return not (row["uid"] % 20 == 7 and is_bad_row(row["uid"]))
+
+
+def create_row_filter():
+    return reject_bad_row
+
+
+def create_table_filter():
+    return lambda table: (table, is_bad_row(table["uid"].to_numpy()))

@@ -44,6 +44,7 @@ _LAZY_MODULES = {
     "takedown": ("remove_copies", "remove_file_copies"),
     "transform.caller": ("RowContext",),
     "transform.factory": ("TransformFactory",),
+    "transform.table_transform": ("TableTransform",),
 }
 
 if TYPE_CHECKING:
@@ -81,6 +82,7 @@ if TYPE_CHECKING:
     from exactstream.takedown import remove_copies, remove_file_copies
     from exactstream.transform.caller import RowContext
     from exactstream.transform.factory import TransformFactory
+    from exactstream.transform.table_transform import TableTransform
 else:
 
     def __getattr__(name: str) -> object:
@@ -118,6 +120,7 @@ __all__ = [
     "Source",
     "Stall",
     "StorageOptions",
+    "TableTransform",
     "TimeoutOptions",
     "TokenFileOptions",
     "TooManyBadRowsError",

@@ -6,13 +6,14 @@ from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import chain
 from typing import Any
 
 import numpy as np
 
 from exactstream.errors import TransformError
 from exactstream.formats.images import has_decoded_images, load_images
-from exactstream.formats.row_table import CODEC, create_object_array, map_values
+from exactstream.formats.row_table import CODEC, RowTable, create_object_array, map_values
 from exactstream.formats.token_blocks import TokenLayout, locate_tokens, remove_separator
 from exactstream.order.buffers import SkippedRows
 from exactstream.order.events import (
@@ -114,6 +115,16 @@ class _DividedRow:
     is_filtered: bool
 
 
+def _decode_table(rows: RowTable, schema: Any) -> Any:
+    """Return a `TableChunk` if the rows' only codec can create one without Python values."""
+    from exactstream.formats.tables import TableChunk
+
+    if rows.row_count and rows.has_runs(CODEC, np.array([rows.row_count])):
+        decode_table = getattr(rows[CODEC][0], "decode_table", None)
+        return decode_table and TableChunk(decode_table(rows, schema))
+    return None
+
+
 class RowProcessor:
     """Runs a scheduler's tasks in order. Only the prefetch thread calls it.
 
@@ -179,6 +190,7 @@ class RowProcessor:
             self.long_rows = LongRows(pipeline, scheduler.sequencer)
         self._needs_confirmation = pipeline.has_peers
         self._lists_as_numpy = pipeline.lists_as_numpy
+        self._tables = pipeline.tables
         self._source_row_counts = np.zeros(len(names), np.int64)
         # By source and row ID. The value is None until the first part's task has finished.
         self._divided_rows: dict[tuple[int, int], _DividedRow | None] = {}
@@ -219,15 +231,21 @@ class RowProcessor:
             started.saved_tokens = {started.offsets.item(i): saved[i] for i in saved}
             started.offsets = np.delete(started.offsets, list(saved))
             rows = [row for index, row in enumerate(rows) if index not in saved]
-        if pool is None or not rows:
-            started.results.append((rows, {}))
+        if isinstance(rows, list) and rows and self._tables:
+            rows = self._convert_rows(started, rows, self._tables.schema)
+        if pool is None or not rows or (self._tables and not self._tables.has_function):
+            started.results.append((rows if isinstance(rows, list) else [rows], {}))
         elif not pool.size:
-            started.results.append(pool.run_task(self._create_call(started, rows, started.offsets)))
+            started.results.append(
+                pool.run_task(self._create_call(started, rows, started.offsets[: len(rows)]))
+            )
         else:
-            size = min(len(rows) // (pool.size * _CALLS_PER_EXECUTOR), _MAX_CALL_ROWS)
-            size = max(size, pool.options.batch_size or 1)
+            size = len(rows) // (pool.size * _CALLS_PER_EXECUTOR)
+            size = max(
+                size if self._tables else min(size, _MAX_CALL_ROWS), pool.options.batch_size or 1
+            )
             for part in (slice(start, start + size) for start in range(0, len(rows), size)):
-                call = self._create_call(started, rows[part], started.offsets[part])
+                call = self._create_call(started, rows[part], started.offsets[: len(rows)][part])
                 started.results.append(future := pool.submit_task(call, started.call_seconds))
                 if notify:
                     future.add_done_callback(notify)
@@ -270,7 +288,7 @@ class RowProcessor:
             f"resume. In source {source!r}, {describe_failure(bad_row, failure)}"
         )
 
-    def _decode_rows(self, task: RowTask) -> tuple[_StartedTask, list[Any]]:
+    def _decode_rows(self, task: RowTask) -> tuple[_StartedTask, Any]:
         """Return the rows that decode, except for excluded ones and repeats of a divided row."""
         is_decoded, stored_tokens = np.ones(len(task.row_ids), bool), None
         is_decoded[task.excluded_offsets] = False
@@ -286,7 +304,10 @@ class RowProcessor:
         if not self._settings.packing and len(offsets) > len(task.counts):
             offsets = (order := task.list_delivery_order())[is_decoded[order]]
         started = _StartedTask(task, offsets, stored_tokens=stored_tokens)
-        rows, errors = task.rows.take_rows(offsets).decode_rows()
+        stored_rows = task.rows.take_rows(offsets)
+        if self._tables and (chunk := _decode_table(stored_rows, self._tables.schema)):
+            return started, chunk
+        rows, errors = stored_rows.decode_rows()
         if self._checks_images and has_decoded_images():
             indices = np.flatnonzero(self._delivers_decoded_rows[task.source_indices[offsets]])
             _, image_errors = map_values(load_images, (rows[index] or {} for index in indices))
@@ -298,9 +319,15 @@ class RowProcessor:
                 del rows[index]
         return started, rows
 
-    def _create_call(
-        self, started: _StartedTask, rows: list[Any], offsets: IntArray
-    ) -> TransformTask:
+    def _convert_rows(self, started: _StartedTask, rows: list[Any], schema: Any) -> Any:
+        """Return a chunk of the rows that fit `schema`. The others move to the end of `offsets`."""
+        from exactstream.formats.tables import convert_valid_rows
+
+        chunk, is_valid = convert_valid_rows(rows, schema)
+        started.offsets = started.offsets[(~is_valid).argsort(kind="stable")]
+        return chunk
+
+    def _create_call(self, started: _StartedTask, rows: Any, offsets: IntArray) -> TransformTask:
         contexts: list[RowContext] | None = None
         sources, row_ids = started.task.source_indices[offsets], started.task.row_ids[offsets]
         if self._pool and self._pool.options.with_context:
@@ -336,7 +363,12 @@ class RowProcessor:
             failures |= {
                 started.offsets.item(len(results) + i): f for i, f in part_failures.items()
             }
+            if self._tables:
+                part = list(chain.from_iterable(chunk.list_rows() for chunk in part))
             results = results + part if results else part
+        for offset in started.offsets[len(results) :].tolist():  # They do not fit a table's schema.
+            failures[offset] = Failure(FailureKind.BATCH)
+            results.append(None)
         if self._pool and self._pool.size:
             started.seconds = max(started.seconds, sum(started.call_seconds) / self._pool.size)
         sample = [value for value in results if value is not None] if self._has_filters else results
