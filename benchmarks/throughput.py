@@ -82,10 +82,13 @@ def measure_row_rate(
 
 
 def run_case(workspace: Workspace, case: Case, cores: list[int]) -> dict[str, list[float]]:
-    """Return the rates of each version, then of the roofline, then of the fastest peer."""
+    """Return the rates of each version, of the roofline, of other settings, and of the fastest peer."""
     measure = partial(measure_row_rate, workspace, case, cores)
     names = [*(version.name for version in workspace.versions), "roofline"]
     candidates = {name: partial(measure, name, {}) for name in names}
+    for name in ("factory", "tables"):
+        if case.has_filter or name == "tables":
+            candidates[name] = partial(measure, "exactstream", {"setting": name})
     if workspace.includes_peers:
         settings = list_peer_settings(case)
         trial_rates = [measure(*setting) for setting in settings]
@@ -99,15 +102,23 @@ def run_case(workspace: Workspace, case: Case, cores: list[int]) -> dict[str, li
 
 
 def print_rates(workspace: Workspace, cases: list[Case], results: list[dict]) -> None:
-    names = [*(version.name for version in workspace.versions), "Roofline"]
-    names += ["Fastest peer", "Peer", "Ratio"] * workspace.includes_peers
+    names = [*(version.name for version in workspace.versions), "roofline", "factory", "tables"]
     rows, ratios = [], []
     for case, rates in zip(cases, results, strict=True):
-        ratios.append([divide_medians(rates["exactstream"], values) for values in rates.values()])
-        rows.append([case.name, *(format_range(values, 1e3) for values in rates.values())])
-        rows[-1] += [list(rates)[-1], f"{ratios[-1][-1]:.2f}x"] * workspace.includes_peers
-    means = [f"{geometric_mean(column):.2f}x" for column in zip(*ratios, strict=True)]
-    rows.append(["Geometric mean of our ratios", *means])
+        rows.append(
+            [case.name, *(format_range(rates[n], 1e3) if n in rates else "" for n in names)]
+        )
+        if workspace.includes_peers:
+            peer_name, peer_rates = rates.popitem()
+            own = [rates[name] for name in ("exactstream", "factory", "tables") if name in rates]
+            default_ratio, *others = (divide_medians(values, peer_rates) for values in own)
+            ratios.append((default_ratio, max(default_ratio, *others)))
+            rows[-1] += [f"{peer_name} {format_range(peer_rates, 1e3)}"]
+            rows[-1] += [f"{ratio:.2f}x" for ratio in ratios[-1]]
+    if ratios:
+        means = [f"{geometric_mean(column):.2f}x" for column in zip(*ratios, strict=True)]
+        rows.append(["Geometric mean", *[""] * (len(names) + 1), *means])
+        names += ["Fastest peer", "Ratio", "With our best setting"]
     print_table("Thousand rows per CPU second, on one core", ["Files", *names], rows)
 
 

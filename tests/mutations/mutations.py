@@ -135,8 +135,8 @@ MUTATIONS = [
     Mutation(
         "skip_a_row_before_its_verdict",
         "pipeline/confirmation_gate.py",
-        "while self._tasks and not self._tasks[0].report_count:",
-        "while self._tasks:",
+        "if task.report_count or not blocked_indices",
+        "if not blocked_indices",
         _SIMULATION_TEST,
         "the good rows that a task skips",
     ),

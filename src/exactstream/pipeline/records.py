@@ -11,7 +11,7 @@ from exactstream.order.steps import Step
 from exactstream.pipeline.step_queue import PrefetchedStep
 from exactstream.transform.results import (
     PickledResult,
-    create_unpickle_error,
+    ResultError,
     pickle_result,
     split_pickles,
     unpickle_result,
@@ -72,10 +72,8 @@ def decode_record(record: memoryview) -> PrefetchedStep | None:
 def _unpickle_rows(step: Step, parts: list[memoryview]) -> list[Any]:
     rows: list[Any] = []
     try:
-        rows.extend(map(pickle.loads, parts))  # It keeps the rows before an exception.
-    except MemoryError:
-        raise
-    except Exception as error:
+        rows.extend(map(unpickle_result, parts))  # It keeps the rows before an exception.
+    except ResultError as error:
         row = f"row ID {step.row_ids[len(rows)]} of source {step.source_names[len(rows)]!r}"
-        raise TransformError(f"{create_unpickle_error(error)}, at {row}") from None
+        raise TransformError(f"{error}, at {row}") from None
     return rows

@@ -235,17 +235,16 @@ class RowProcessor:
             rows = self._convert_rows(started, rows, self._tables.schema)
         if pool is None or not rows or (self._tables and not self._tables.has_function):
             started.results.append((rows if isinstance(rows, list) else [rows], {}))
-        elif not pool.size:
-            started.results.append(
-                pool.run_task(self._create_call(started, rows, started.offsets[: len(rows)]))
-            )
         else:
-            size = len(rows) // (pool.size * _CALLS_PER_EXECUTOR)
-            size = max(
-                size if self._tables else min(size, _MAX_CALL_ROWS), pool.options.batch_size or 1
-            )
+            offsets = started.offsets[: len(rows)]
+            size = len(rows) // (pool.size * _CALLS_PER_EXECUTOR or 1)
+            size = min(size, _MAX_CALL_ROWS) if pool.size and not self._tables else size
+            size = max(size, pool.options.batch_size or 1)
             for part in (slice(start, start + size) for start in range(0, len(rows), size)):
-                call = self._create_call(started, rows[part], started.offsets[: len(rows)][part])
+                call = self._create_call(started, rows[part], offsets[part])
+                if not pool.size:
+                    started.results.append(pool.run_task(call))
+                    continue
                 started.results.append(future := pool.submit_task(call, started.call_seconds))
                 if notify:
                     future.add_done_callback(notify)
@@ -365,7 +364,7 @@ class RowProcessor:
             }
             if self._tables:
                 part = list(chain.from_iterable(chunk.list_rows() for chunk in part))
-            results = results + part if results else part
+            results += part
         for offset in started.offsets[len(results) :].tolist():  # They do not fit a table's schema.
             failures[offset] = Failure(FailureKind.BATCH)
             results.append(None)
