@@ -82,7 +82,7 @@ def measure_row_rate(
 
 
 def run_case(workspace: Workspace, case: Case, cores: list[int]) -> dict[str, list[float]]:
-    """Return the rates of each version, of the roofline, of other settings, and of the fastest peer."""
+    """Return the rates of each version, the roofline, other settings and the fastest peer."""
     measure = partial(measure_row_rate, workspace, case, cores)
     names = [*(version.name for version in workspace.versions), "roofline"]
     candidates = {name: partial(measure, name, {}) for name in names}
