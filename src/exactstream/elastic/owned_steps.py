@@ -36,7 +36,7 @@ def describe_owned_step(
         step.boundary.item_number,
         items.records.tobytes(),
         checksums[slots.searchsorted(items.records["slot"])].tobytes(),
-        get_field_types(items.values),
+        {} if isinstance(step.rows, list) else get_field_types(items.values),
         np.stack(row_ids, axis=1).tobytes() if has_row_ids else b"",
     )
     item_numbers = np.frombuffer(step.item_numbers, np.int64).tolist()

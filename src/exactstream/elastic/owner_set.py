@@ -4,7 +4,7 @@ import math
 from collections import deque
 from collections.abc import Callable, Iterator
 from functools import partial
-from itertools import count
+from itertools import count, repeat
 from typing import Any, Protocol
 
 import numpy as np
@@ -29,6 +29,7 @@ from exactstream.elastic.owned_steps import OwnedStep, merge_offers
 from exactstream.elastic.phase_follower import PhaseFollower
 from exactstream.errors import TransformError
 from exactstream.exchange.items import ItemReply, create_reply
+from exactstream.formats.row_table import create_object_array
 from exactstream.order.events import (
     AcceptedRow,
     AuditorEvent,
@@ -48,7 +49,7 @@ from exactstream.order.events import (
 from exactstream.order.shuffle import IntArray
 from exactstream.order.steps import SOURCE_EPOCH
 from exactstream.pipeline.settings import OwnerWindow
-from exactstream.transform.results import pickle_result, unpickle_result
+from exactstream.transform.results import copy_results
 
 PipelineOutput = SequencerEvent | NextBlocks | OwnerFailure | OwnedStep
 
@@ -233,7 +234,7 @@ class OwnerSet:
         values, ids = self._find_items(keys)
         if len(values) < len(keys):
             return None
-        return unpickle_result(pickle_result(values, checks_images=False)), ids
+        return copy_results(values), ids
 
     def close(self) -> None:
         for number in list(self._ownerships):
@@ -280,12 +281,18 @@ class OwnerSet:
 
     def _find_items(self, keys: IntArray) -> tuple[list[Any], IntArray]:
         """Return the values and the IDs of `keys`, up to the first that is not held."""
-        values, ids = [], np.empty((SOURCE_EPOCH + 1, len(keys)), np.int64)
-        for offset, (slot, fragment) in enumerate(keys.tolist()):
-            steps = (ownership.find_step(slot) for ownership in self._ownerships.values())
-            if not (step := next(filter(None, steps), None)):
+        values, ids = np.empty(len(keys), object), np.empty((SOURCE_EPOCH + 1, len(keys)), np.int64)
+        offsets, ownerships = np.arange(len(keys)), self._ownerships.values()
+        while len(offsets):
+            slot = keys.item(offsets[0], 0)
+            steps = ((step, o.stop_bound) for o in ownerships if (step := o.find_step(slot)))
+            if not (found := next(steps, None)):
                 break
-            index = step.items.records["slot"].searchsorted(slot) + fragment
-            values.append(step.items.values[index])
-            ids[:, offset] = step.items.ids[:, index]
-        return values, ids[:, : len(values)]
+            step, stop_bound = found
+            numbers = map(step.item_numbers.get, keys[offsets, 0].tolist(), repeat(math.inf))
+            is_held = np.fromiter(numbers, float, len(offsets)) < stop_bound
+            indices = step.items.find_indices(keys[held := offsets[is_held]])
+            values[held] = create_object_array([step.items.values[i] for i in indices.tolist()])
+            ids[:, held], offsets = step.items.ids[:, indices], offsets[~is_held]
+        stop = offsets.item(0) if len(offsets) else len(keys)
+        return values[:stop].tolist(), ids[:, :stop]

@@ -122,6 +122,14 @@ def unpickle_result(data: bytes | memoryview) -> Any:
         raise ResultError(f"{message}. {_REMEDY}") from None
 
 
+def copy_results(values: list[Any]) -> list[Any]:
+    """Return deep copies of values that have been unpickled before."""
+    if all(type(value) is np.ndarray and id(value.dtype) in _VECTOR_TAGS for value in values):
+        return [value.copy("K") for value in values]
+    copies: list[Any] = unpickle_result(pickle_result(values, checks_images=False))
+    return copies
+
+
 def load_result(value: Any) -> Any:
     """Return `value`, or the result that it stands for."""
     return unpickle_result(value.data) if type(value) is PickledResult else value
