@@ -78,7 +78,10 @@ def test_a_notice_has_only_the_rows_that_the_verifier_rejects(is_recurring):
     for worker in range(3):
         router.add_worker(worker)
     router.add_report(0, FailureReport(0, "a", 0, [FailedRow(7), FailedRow(8)], is_recurring))
-    outcomes = [RowOutcome(7, error_type="ValueError"), RowOutcome(8)]
+    outcomes = [
+        RowOutcome(7, error_type="ValueError", digest=0),
+        RowOutcome(8, error_type="", digest=0),
+    ]
     router.add_answer(ProbeReport(events[0][1].request_id, outcomes))
     notices = {worker: event for worker, event in events if isinstance(event, FailureNotice)}
     assert notices == dict.fromkeys(range(3 * is_recurring), FailureNotice("a", [7]))
