@@ -82,6 +82,10 @@ def test_skip_selects_the_run_of_a_partly_delivered_step(seed):
     check_recorded_schedule(seed)
 
 
+def test_a_worker_stays_until_its_peers_have_reached_an_early_phase_change():
+    assert run_schedules([3_000_001_786]).failures == []
+
+
 def test_schedules_with_faults_in_fence_requests_and_bad_row_listings():
     assert run_schedules(range(2_000_000_000, 2_000_000_030)).failures == []
 

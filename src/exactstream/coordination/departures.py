@@ -54,7 +54,7 @@ class Departures:
     def release_workers(self) -> None:
         """Let the leaving workers exit whose consumed steps nobody will ask about."""
         is_over = self._confirmation_end or self.leave_count == self._settings.worker_count
-        while self._leaving and (is_over or self._leaving[0][0] <= self._planner.confirmed_round):
+        while self._leaving and (is_over or self._leaving[0][0] <= self._planner.evaluated_round):
             heapq.heappush(self._serving, heapq.heappop(self._leaving)[1:])
         while self._serving and self._serving[0][0] <= self._exchange.released_step:
             _, worker = heapq.heappop(self._serving)

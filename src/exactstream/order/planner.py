@@ -90,6 +90,8 @@ class Planner:
         # How many workers are at each (ready round, is exhausted), to find the minimum quickly.
         self._progress_counts: Counter[tuple[int, bool]] = Counter()
         self._request: SummaryRequest | None = None
+        # The phase that an early change has ended, and the workers that have not reached its end.
+        self._early_end, self._lagging_workers = (0, 0), set[int]()
         self._summaries: dict[int, dict[int, list[SplitSummary]]] = {}  # By worker.
         self._source_summaries: dict[int, SourceSummaries] = {}  # Of the completed requests.
 
@@ -98,12 +100,19 @@ class Planner:
         return not self._schedule.shares
 
     @property
+    def evaluated_round(self) -> int:
+        """No worker needs another one, as for a verdict, to assemble the rounds before this."""
+        return self._early_end[1] - 1 if self._lagging_workers else self.confirmed_round
+
+    @property
     def phase(self) -> Phase:
         return self._schedule.phase
 
     def handle_event(self, worker: int, event: SequencerEvent) -> None:
         """Process one event. An exception ends the run on every rank."""
         if isinstance(event, Progress):
+            if (event.phase_index, event.ready_round) >= self._early_end:
+                self._lagging_workers.discard(worker)
             if event.phase_index == self.phase_index and self._request is None:
                 self._record_progress(worker, event)
         elif isinstance(event, SummaryReport):
@@ -131,6 +140,8 @@ class Planner:
     def list_awaited_workers(self) -> list[int]:
         """Return the workers whose events the next confirmation needs."""
         workers = range(self._worker_count)
+        if self._lagging_workers:
+            return sorted(self._lagging_workers)
         if self._request:
             return [worker for worker in workers if worker not in self._summaries]
         if len(self._progress) < self._worker_count:
@@ -256,6 +267,8 @@ class Planner:
         if self.sends_early_changes and is_ready and not self._schedule.stale_tails:
             stop_round = self._schedule.stop_round
             if stop_round is not None and stop_round <= request.round_index + 1:
+                self._early_end = (self.phase_index, stop_round)
+                self._lagging_workers = set(range(self._worker_count))
                 self._end_phase(stop_round)
 
     def _merge_summaries(self, source_index: int) -> SourceSummaries:
