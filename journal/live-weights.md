@@ -29,6 +29,9 @@ changes no earlier step, which resumes with a new schedule entry already rely on
 **A wrong first version** refused a request without a phase. In 1 of 4,400 simulated schedules (seed 655), a leader refused a step that it had confirmed
 but not logged, and its successor applied the request. A refusal is now a phase too.
 
+**A second mistake** was to store the answer whenever the next timer came. A short run delivered and committed the step without one, and a
+rollback then knew nothing of the change. The planner now confirms no further round until the answer is stored, which prefetch hides.
+
 Listings are not used, since a stale one would drop a recorded change.
 
 ## Open
@@ -36,4 +39,4 @@ Listings are not used, since a stale one would drop a recorded change.
 - A superseded static run can take a request in the 5 s before it notices its fence, and log that phase in a lineage that its successor shares.
   The successor would then raise `TransformError` or stop logging. No row is wrong, and a restart clears it. This follows from the code; no test has it.
 - An elastic job cannot change steps that are in its log. After a rollback far back, that needs other `weight` arguments.
-- `verify` does not read the changes.
+- `verify` does not read the changes of a fork, so it rejects one in which a change has paused or enabled a source.

@@ -218,7 +218,7 @@ class Coordinator:
         self.remove_exited_workers(now, is_urgent=False)
         self._departures.check_confirmation()
         self._departures.check_exchange()
-        self._change_weights(now)
+        self._change_weights()
         self._advance_run()
         self._advance_step_log(is_timer=True)
         if self._planner:
@@ -397,6 +397,8 @@ class Coordinator:
         elif isinstance(message, SequencerEvent) and self._planner:
             if member.worker not in self._reassigned_workers:
                 self._planner.handle_event(member.worker, message)
+                if self._planner.weight_queue.unanswered_number:
+                    self._change_weights()
         else:
             name = self._settings.describe_workers([member.worker])
             raise CoordinationError(f"{name} sent an unexpected {type(message).__name__} message")
@@ -516,22 +518,25 @@ class Coordinator:
             return
         planner.weight_queue = queue = create_weight_queue(point)
         if (job := self._settings.job).is_mixture:
-            submit_task = self._submit_maintenance
-            self._weight_changer = WeightChanger(run_log.store, job, point, queue, submit_task)
+            self._weight_changer = WeightChanger(
+                run_log.store, job, point, queue, self._submit_maintenance, self._change_weights
+            )
         if queue.list_pending(planner.phase):  # The logged steps may have other weights.
             lineage = lineage.start_lineage()
         self._log_waits.writer.start(lineage, run_log.run_number)
 
-    def _change_weights(self, now: float) -> None:
+    def _change_weights(self) -> None:
         changer, planner, waits = self._weight_changer, self._planner, self._log_waits
-        if not (changer and planner and waits and waits.writer.is_at_head and self._run_log):
+        if not (changer and planner and waits and self._run_log):
+            return
+        is_due = waits.writer.is_at_head or planner.weight_queue.unanswered_number
+        if not is_due or self.error or self._is_shut_down:
             return
         try:
-            if planner.weight_queue.list_pending(planner.phase):
-                planner.advance_round()
+            planner.check_weight_queue()
         except Exception as error:
             self.abort_run(error)
-        changer.advance(now, self._run_log.run_number, planner.phase)
+        changer.advance(self._time, self._run_log.run_number, planner.phase)
 
     def _advance_step_log(self, *, is_timer: bool = False) -> None:
         if self._log_waits and not (self.error or self._is_shut_down):

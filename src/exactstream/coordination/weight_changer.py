@@ -2,6 +2,7 @@
 
 import logging
 import math
+from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
 
@@ -47,7 +48,10 @@ class WeightChanger:
         point: ResumePoint,
         queue: WeightQueue,
         submit_task: SubmitTask,
+        handle_result: Callable[[], None] = lambda: None,
     ) -> None:
+        """`handle_result` is called after a task has changed `queue`."""
+        self._handle_result = handle_result
         self._store = store
         self._job = job
         self._queue = queue
@@ -64,7 +68,7 @@ class WeightChanger:
         queue, number, live = self._queue, self._number, phase.live_weights
         queue.changes = [change for change in queue.changes if change.number > live.number]
         if live.number > number:  # An earlier coordinator has answered it.
-            self._number, self._request = live.number, None
+            self._select_request(live.number, None)
         if now < self._poll_time:
             return
         if not self._request:
@@ -86,9 +90,13 @@ class WeightChanger:
         write = partial(write_weight_answer, self._store, number, answer)
         self._submit_task(write, partial(self._finish_answer, self._request, answer, now))
 
+    def _select_request(self, number: int, request: WeightRequest | None) -> None:
+        self._number, self._request = number, request
+        self._queue.unanswered_number = number if request else None
+
     def _add_request(self, request: WeightRequest) -> None:
-        self._number = request.change.number + bool(request.answer)
-        self._request = None if request.answer else request
+        number = request.change.number + bool(request.answer)
+        self._select_request(number, None if request.answer else request)
         self._queue.changes.append(request.change)
 
     def _finish_poll(self, number: int, now: float, future: Future[WeightRequest | None]) -> None:
@@ -98,6 +106,7 @@ class WeightChanger:
         elif (request := future.result()) and number == self._number:
             self._add_request(request)
             self._poll_time = now
+            self._handle_result()
 
     def _finish_answer(
         self, request: WeightRequest, answer: WeightAnswer, now: float, future: Future[None]
@@ -107,6 +116,7 @@ class WeightChanger:
             self._poll_time = now + POLL_SECONDS
             logger.warning("Weight change %d could not be recorded: %s", change.number, error)
         elif request is self._request:
-            self._number, self._request = change.number + 1, None
+            self._select_request(change.number + 1, None)
             outcome = answer.refusal or f"it applies from step {answer.step} on"
             logger.info("Weight change %d to %s: %s", change.number, change.weights, outcome)
+            self._handle_result()

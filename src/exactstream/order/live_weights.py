@@ -13,7 +13,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from exactstream.errors import ConfigurationError
-from exactstream.order.state import JobSettings, LiveWeights, Phase
+from exactstream.order.state import Changes, JobSettings, LiveWeights, Phase
 
 
 class WeightChange(Struct, frozen=True):
@@ -37,11 +37,13 @@ class WeightQueue:
     Attributes:
         reasons: Those of the planner's refusals, by number.
         min_step: Changes that are not recorded must leave the earlier steps as they are.
+        unanswered_number: No round is confirmed after this change until its answer is stored.
     """
 
     changes: list[WeightChange] = field(default_factory=list)
     reasons: dict[int, str] = field(default_factory=dict)
     min_step: int = 0
+    unanswered_number: int | None = None
 
     def list_pending(self, phase: Phase) -> list[WeightChange]:
         """Before order version 3, a new phase can change earlier steps."""
@@ -51,10 +53,12 @@ class WeightQueue:
 
 def describe_weight_arguments(settings: JobSettings) -> dict[str, str]:
     """A source keeps its live weights only as long as its value in the result stays the same."""
-    return {
-        s.name: xxhash.xxh3_64_hexdigest(msgspec.json.encode((float(s.weight), s.weight_changes)))
-        for s in settings.sources
-    }
+    return {s.name: compute_schedule_key(s.weight, s.weight_changes) for s in settings.sources}
+
+
+def compute_schedule_key(weight: float, changes: Changes[float]) -> str:
+    entries = [(step, float(value)) for step, value in ((0, weight), *changes)]
+    return xxhash.xxh3_64_hexdigest(msgspec.json.encode(entries))
 
 
 def check_source_names(settings: JobSettings, weights: Mapping[str, float]) -> None:

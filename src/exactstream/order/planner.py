@@ -59,7 +59,7 @@ class Planner:
     Worker `replica_index * world_size + rank` is a replica of `rank`.
 
     Attributes:
-        weight_queue: Call `advance_round` after adding a change.
+        weight_queue: Call `check_weight_queue` after changing it.
         sends_early_changes: Whether a `PhaseChange` may precede `Sequencer.can_change_phase`.
     """
 
@@ -75,6 +75,7 @@ class Planner:
         self.confirmed_round = state.slot // state.split_count
         self.phase_index = 0
         self.weight_queue = WeightQueue()
+        self._awaits_answer = False
         self.sends_early_changes = False
         self._settings = settings
         self._world_size = world_size
@@ -120,9 +121,14 @@ class Planner:
         if self._request and self._can_rebalance():
             self._rebalance_splits(self._request)
 
-    def advance_round(self) -> None:
+    def check_weight_queue(self) -> None:
+        if self._awaits_answer or self.weight_queue.list_pending(self.phase):
+            self._advance_round()
+
+    def _advance_round(self) -> None:
         """Confirm the round for which all workers are ready, or end the phase."""
-        if self._request or len(self._progress) < self._worker_count:
+        self._awaits_answer = self.phase.live_weights.number == self.weight_queue.unanswered_number
+        if self._awaits_answer or self._request or len(self._progress) < self._worker_count:
             return
         ready_round, is_exhausted = min(self._progress_counts)
         if self._change_weights(ready_round):
@@ -180,7 +186,7 @@ class Planner:
         self._progress_counts[progress.ready_round, progress.exhausted_sources != ()] += 1
         # Otherwise the minimum is unchanged, and finding it takes a pass over all rounds.
         if not (previous and (self.confirmed_round, False) in self._progress_counts):
-            self.advance_round()
+            self._advance_round()
 
     def _find_free_round(self) -> int:
         """Return the first round in which a phase for new weights can start."""

@@ -64,6 +64,7 @@ class LoggedSettings(msgspec.Struct, frozen=True, kw_only=True):
     batch_size_targets: tuple[tuple[int, int, int | None], ...] = ()
     bad_row_errors: tuple[str, ...] = ()
     balance: BalanceSettings | None = None
+    has_live_weights: bool = False  # Only `verify` sets it, once `sources` has them.
 
     @property
     def max_row_length(self) -> int | None:

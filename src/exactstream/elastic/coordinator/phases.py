@@ -74,8 +74,8 @@ class MergedPlanner(Planner):
             return
         if not self._request:
             self._merge_progress()
-        if not self.unlogged_phase and self.weight_queue.list_pending(self.phase):
-            self.advance_round()
+        if not self.unlogged_phase:
+            self.check_weight_queue()
         while (request := self._request) and self._is_audit_idle():
             if not ((last := self._unsummarized.find_lowest()) and self._has_summary(last)):
                 break

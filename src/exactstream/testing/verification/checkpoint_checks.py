@@ -11,6 +11,7 @@ from exactstream.checkpoint.history import CheckpointHistory
 from exactstream.checkpoint.log import read_records
 from exactstream.checkpoint.records import CheckpointEntry, LogRecord, RollbackRecord
 from exactstream.checkpoint.retained import RetainedCheckpoints, find_manifest
+from exactstream.checkpoint.weight_requests import WeightRequest, read_weight_requests
 from exactstream.errors import DamagedCheckpointError
 from exactstream.storage import Location, StorageOptions, Store, open_store
 from exactstream.testing.events import (
@@ -42,6 +43,7 @@ class StoredCheckpoints:
     records: list[LogRecord]
     damaged_ids: list[str]
     filtered_row_counts: dict[str, int] | None
+    weight_requests: Sequence[WeightRequest] = ()
 
 
 def read_stored_checkpoints(
@@ -60,6 +62,7 @@ def read_stored_checkpoints(
         latest, manifest = records[-1].latest if records else None, None
         if latest and latest.checkpoint_id not in damaged_ids:
             manifest = find_manifest(store, latest)
+        weight_requests = read_weight_requests(store, 0)
     return StoredCheckpoints(
         [
             create_checkpoint_reference(e.to_checkpoint())
@@ -69,6 +72,7 @@ def read_stored_checkpoints(
         records,
         damaged_ids,
         manifest.state.filtered_row_counts if manifest else None,
+        weight_requests,
     )
 
 

@@ -288,7 +288,7 @@ class LoggedRun:
 
     def _list_moved_skips(self, changes: _Changes) -> _Changes:
         """Pending skips affect the order if their rows come from another order, or if the job has
-        been elastic, which always withholds them."""
+        been elastic or has live weights, either of which always withholds them."""
         parent, skipped = self.parent, self.skipped_steps
         key = (changes, skipped, self.epoch_counts)
         if parent and (parent.settings_changes, parent.skipped_steps, parent.epoch_counts) == key:
@@ -300,7 +300,8 @@ class LoggedRun:
         has_same_order = all(
             (r.settings_changes, r.epoch_counts) == (changes, key[2]) for r in origins
         )
-        if has_same_order and not (origins and self.has_schedule_steps):
+        is_withheld = (self.has_schedule_steps or r.settings.has_live_weights for r in origins)
+        if has_same_order and not any(is_withheld):
             return ()
         return ((self.start_step, (pending, origins)),)
 

@@ -25,6 +25,7 @@ from exactstream.testing.verification.checkpoint_checks import (
 from exactstream.testing.verification.delivery_counter import DeliveryCounter
 from exactstream.testing.verification.expected_rows import DataFiles
 from exactstream.testing.verification.lineage import Lineage, build_lineage
+from exactstream.testing.verification.live_weights import add_live_weights
 from exactstream.testing.verification.log_reader import read_logs
 from exactstream.testing.verification.parallel import Workspace
 from exactstream.testing.verification.replay_checks import (
@@ -110,6 +111,8 @@ def _create_report(
     logs, stored = read_logs(log_directories, workspace), None
     if options.checkpoint_location is not None:
         stored = read_stored_checkpoints(options.checkpoint_location, options.storage_options)
+        for log in logs if stored.weight_requests else ():
+            add_live_weights(log, stored.weight_requests)
     commit_logs = [stored.records if stored else []]
     for original in options.original_locations:
         with closing(open_store(original, options.storage_options)) as store:
