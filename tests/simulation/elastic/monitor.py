@@ -197,6 +197,7 @@ class Monitor:
             check_equal(result, group.entries.get(key), "promise 1: a saved checkpoint")
             return
         is_explained = not group.launch.is_undisturbed(group) or "injected" in str(result)
+        is_explained |= "did not report within" in str(result) and group.has_late_save(key)
         check_condition(is_explained, f"no fault explains {member.worker.name}'s {result!r}")
         if not isinstance(result, CheckpointOutcomeUnknownError):
             message = f"promise 5: a committed checkpoint was reported as {result!r}"

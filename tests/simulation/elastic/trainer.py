@@ -35,6 +35,7 @@ class Group:
         self.first_latest_index = len(simulation.monitor.latest_ids) - 1
         self.has_failed = self.is_abandoned = False
         self.reporters, self.entries, self.refused_keys = defaultdict(set), {}, set()
+        self.save_times = defaultdict(list)  # By checkpoint key.
         self.batches, self.stop_answers = defaultdict(dict), {}
         self.members = [Member(self, worker, index) for index, worker in enumerate(workers)]
         names = [worker.name for worker in workers]
@@ -54,6 +55,12 @@ class Group:
             self.steps.append(step)
             self.models.append(following._replace(position=None))
         return self.steps[index]
+
+    def has_late_save(self, key):
+        """Return whether ranks without a barrier have drifted apart by `checkpoint_seconds`."""
+        times = [*self.save_times[key], self.launch.simulation.scheduler.time][: len(self.members)]
+        # The first report can arrive up to a message's latency sooner than the last.
+        return times[-1] - times[0] > self.launch.timeouts.checkpoint_seconds - 0.1
 
     def release_barrier(self):
         passed_count = min(member.finished_count for member in self.members) + self.launch.lag
@@ -197,6 +204,7 @@ class Member:
         metadata = json.dumps([self.group.number, key[1], model_index])
         report = CursorReport(key, item_number, None, [], [], metadata, bool(fault))
         self.unresolved_keys.append(key)
+        self.group.save_times[key].append(self._simulation.scheduler.time)
         self.worker.call_later(_OUTCOME_SECONDS, self._check_outcome_delay, key)
         if fault:
             seconds = self._simulation.draw_duration() * (fault == "slow_commit_after")
