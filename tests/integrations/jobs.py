@@ -89,11 +89,11 @@ class Job:
         self.processes.append(process)
         return process
 
-    def start_workers(self, world_size):
+    def start_workers(self, world_size, module="fork_workers", **environment):
         """Start workers with torchrun's variables, without the import time of its agent."""
         shared = {"MASTER_PORT": find_free_port(), "GROUP_WORLD_SIZE": 1, "GROUP_RANK": 0}
         shared |= {"WORLD_SIZE": world_size, "LOCAL_WORLD_SIZE": world_size}
-        self.start_process("-m", "fork_workers", TORCHELASTIC_RUN_ID="test", **shared)
+        self.start_process("-m", module, TORCHELASTIC_RUN_ID="test", **shared, **environment)
 
     def kill_processes(self, processes):
         """Send SIGKILL to these processes and their descendants."""

@@ -1,4 +1,4 @@
-"""The processes of a JAX job divide the rows without being told their ranks."""
+"""JAX's ranks, global arrays and Orbax. Its threads stay out of pytest's process, which forks."""
 
 import json
 import os
@@ -6,19 +6,28 @@ import subprocess
 import sys
 from contextlib import ExitStack
 from importlib.util import find_spec
+from pathlib import Path
 
 import pytest
 
+from tests.integrations.jobs import (
+    WORKER_ENVIRONMENT,
+    Job,
+    assert_same_training,
+    list_step_numbers,
+    merge_ranks,
+)
 from tests.support.loader_jobs import create_corpus
 from tests.support.minio import find_free_port
 
 pytestmark = pytest.mark.skipif(not find_spec("jax"), reason="jax is not installed")
 
+JAX_ENVIRONMENT = {"JAX_PLATFORMS": "cpu", "JAX_NUM_CPU_DEVICES": "2"}
 ROW_COUNT = 96
 PRELUDE = """
 import json, sys
 from itertools import islice
-import jax
+import jax, jax_on_loopback
 from exactstream import Loader
 from exactstream.errors import ConfigurationError
 
@@ -43,7 +52,8 @@ def run_processes(tmp_path):
         """Return the `result` of each process."""
         source = f"{PRELUDE}{program}\nprint(json.dumps(result))"
         command = [sys.executable, "-c", source, index_location, f"127.0.0.1:{find_free_port()}"]
-        options = {"env": os.environ | {"JAX_PLATFORMS": "cpu"}, "stdout": subprocess.PIPE}
+        options = {"env": os.environ | WORKER_ENVIRONMENT | JAX_ENVIRONMENT}
+        options["stdout"] = subprocess.PIPE
         with ExitStack() as stack:
             processes = []
             for process_id in range(process_count):
@@ -96,3 +106,35 @@ with Loader(index_location, global_batch_size=8, world_size=1) as loader:
     assert len(next(loader).rows) == 8
 """
     assert all("has 2 ranks. Create the Loader after" in text for text in run_processes(2, program))
+
+
+def run_workers(process_count, script, *arguments, kill_step=None):
+    with Job(script, *arguments) as job:
+        job.start_workers(process_count, "jax_on_loopback", **JAX_ENVIRONMENT)
+        if kill_step is None:
+            return job.wait_for_success()
+        job.read_through_step(kill_step)
+        job.kill_processes(job.processes)
+        return job.read_remaining_records()
+
+
+def test_example_killed_and_resized(corpus, tmp_path):
+    """Two ranks of two replicas become three ranks, whose six shards do not divide 16 rows."""
+    arguments = ("train_jax.py", corpus.index_location)
+    expected_steps = merge_ranks(run_workers(1, *arguments, tmp_path / "reference"))
+    assert sorted(i for step in expected_steps for i in step.row_ids) == corpus.good_row_ids
+    records = run_workers(4, *arguments, tmp_path, "--model-parallel-size=4", kill_step=24)
+    steps = merge_ranks(records + run_workers(3, *arguments, tmp_path))
+    assert_same_training(steps, expected_steps)
+    assert list_step_numbers(steps, 3)[0] in (1, 20, 40)  # Orbax also saves the first step.
+
+
+def test_global_arrays_on_meshes_of_four_processes(tmp_path):
+    index_location = create_corpus(tmp_path, 32, [7])
+    run_workers(4, Path(__file__).with_name("jax_mesh_worker.py"), index_location)
+
+
+def test_builder_and_orbax_in_one_process(tmp_path):
+    command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider"]
+    command += [Path(__file__).with_name("jax_cases.py"), "--basetemp", tmp_path / "cases"]
+    subprocess.run(command, env=os.environ | JAX_ENVIRONMENT, check=True)

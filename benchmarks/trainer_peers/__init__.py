@@ -1,0 +1,1 @@
+"""The adapters for JAX and Ray Train beside Grain and Ray Data."""
