@@ -62,7 +62,7 @@ def read_epoch(index_location, directory):
 
 
 def time_epochs(cluster, directory, repeat_count):
-    """Ray Data gets twelve further cores for its tasks."""
+    """Ray Data gets twelve further cores for its tasks, whose processes start before the trial."""
     from ray import data
 
     cluster.add_node(WORKER_COUNT + 12, object_store_bytes=8 << 30)
@@ -73,6 +73,7 @@ def time_epochs(cluster, directory, repeat_count):
         if name != "exactstream":
             dataset = data.read_parquet(f"{directory}/parquet", shuffle="files")
             dataset = dataset.random_shuffle() if name.endswith("rows") else dataset
+            dataset.materialize()
             index_location, datasets = None, {"train": dataset}
         results = run_workers(partial(read_epoch, index_location), WORKER_COUNT, datasets=datasets)
         first_times, last_times, ends = zip(*results, strict=True)
