@@ -104,7 +104,10 @@ def create_loader(start, arguments, **keywords):
         for name, weight in start.weights.items()
     }
     packing = exactstream.PackingOptions(
-        corpus.SEQUENCE_LENGTH, corpus.SEPARATOR_TOKEN_ID, corpus.PADDING_TOKEN_ID
+        corpus.SEQUENCE_LENGTH,
+        corpus.SEPARATOR_TOKEN_ID,
+        corpus.PADDING_TOKEN_ID,
+        split_documents=job.split_documents,
     )
     pool_sizes = [{}] * 4 + [{"thread_count": 2}] * 2 + [{"process_count": n} for n in range(3)]
     options = {"retained_checkpoint_count": job.retained_checkpoint_count}

@@ -37,8 +37,12 @@ def check_step(step, number, split_count):
         if not has_expected_content(item, arguments.sequence_length):
             yield "content", f"step {number}: {item}"
         rows = corpus.generate_rows(item.source)
-        if arguments.sequence_length and item.value.next_token_id != get_next_token_id(item, rows):
-            yield "next_token", f"step {number}: {item}"
+        if arguments.sequence_length:
+            is_truncated = arguments.is_overlong(rows[item.value.row_ids[-1]], "truncate")
+            if item.value.next_token_id != (
+                None if is_truncated else get_next_token_id(item, rows)
+            ):
+                yield "next_token", f"step {number}: {item}"
         if any((item.source, entry[0]) in arguments.excluded for entry in list_token_ranges(item)):
             yield "excluded_row_delivered", f"step {number}: {item}"
 
@@ -54,7 +58,11 @@ def check_whole_rows(step, number):
 def list_deliverable_rows(recording, arguments, name):
     rows, source = corpus.generate_rows(name), arguments.sources[name]
     row_ids = recording.subset_row_ids[name] & corpus.get_good_row_ids(name)
-    return {row_id for row_id in row_ids if source.keeps_row(rows[row_id])}
+    return {
+        row_id
+        for row_id in row_ids
+        if source.keeps_row(rows[row_id]) and not arguments.is_overlong(rows[row_id], "reject")
+    }
 
 
 def check_finished_epoch(recording, arguments, key, offsets):
@@ -118,7 +126,10 @@ def check_lineage(recording, lineage):
             if start != (offset := offsets[key].get(row_id, 0)):
                 name = "gap" if start > offset else "duplicate"
                 yield name, f"step {number}: row {row_id} of {key} at {start}, expected {offset}"
-            offsets[key][row_id] = stop
+            row = corpus.generate_rows(key[0])[row_id]
+            is_truncated = step.arguments.is_overlong(row, "truncate")
+            is_complete = is_truncated and (start, stop) == (0, step.arguments.sequence_length)
+            offsets[key][row_id] = row.token_count + 1 if is_complete else stop
         yield from check_paused_sources(recording, lineage, number, offsets)
         if step.arguments.sequence_length and step.arguments.split_documents:
             padded_counts.update(key for key, item in entries if item.value.padding_token_count)
@@ -141,7 +152,9 @@ def check_lineage(recording, lineage):
 
 def check_unlisted_rows(recording, arguments, name):
     source, listed = arguments.sources[name], set(recording.bad_rows)
-    for row_id in recording.subset_row_ids[name] - corpus.get_good_row_ids(name):
+    for row_id in recording.subset_row_ids[name] - list_deliverable_rows(
+        recording, arguments, name
+    ):
         is_kept = source.keeps_row(corpus.generate_rows(name)[row_id])
         expected = {(name, epoch, row_id) for epoch in range(int(source.epoch_count))}
         if is_kept and (name, row_id) not in arguments.excluded and expected - listed:
@@ -149,11 +162,12 @@ def check_unlisted_rows(recording, arguments, name):
 
 
 def check_listed_rows(recording):
-    sources = recording.lineages[-1][-1].arguments.sources
+    arguments = recording.lineages[-1][-1].arguments
     for (name, epoch, row_id), count in Counter(recording.bad_rows).items():
         row = corpus.generate_rows(name)[row_id]
-        is_reached = row.failure_stage == "decode" or sources[name].keeps_row(row)
-        if count > 1 or not (row.failure_stage and is_reached):
+        is_reached = row.failure_stage == "decode" or arguments.sources[name].keeps_row(row)
+        is_bad = row.failure_stage or arguments.is_overlong(row, "reject")
+        if count > 1 or not (is_bad and is_reached):
             yield "bad_row_list", f"row {row_id} of {name, epoch} is listed {count} times"
 
 

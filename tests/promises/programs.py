@@ -36,6 +36,10 @@ class Arguments:
     keywords: dict
     split_documents: bool = True
     excluded: frozenset = frozenset()
+    overlong_rows: str = "split"
+
+    def is_overlong(self, row, overlong_rows):
+        return self.overlong_rows == overlong_rows and row.token_count + 1 > self.sequence_length
 
 
 @dataclass
@@ -87,13 +91,19 @@ def draw_arguments(generator):
     }
     batch_size = choose([12, 24, 31, 64, 200, schedule, schedule])
     length = choose([None, None, 8, 16, 64])
-    return Arguments(sources, batch_size, length, keywords, generator.random() < 0.6)
+    arguments = Arguments(sources, batch_size, length, keywords, generator.random() < 0.6)
+    if not length or arguments.split_documents:
+        return arguments
+    keywords["max_bad_row_fraction"] = 1
+    return replace(arguments, overlong_rows=("split", "truncate", "reject")[keywords["seed"] % 3])
 
 
 def change_arguments(generator, arguments):
     choose, changes = generator.choice, {}
     if arguments.sequence_length and generator.random() < 0.3:
         changes["sequence_length"] = choose([5, 16, 64])
+        if arguments.overlong_rows == "reject":  # The checks need one set of bad rows.
+            changes.clear()
     if generator.random() < 0.2:
         changes["global_batch_size"] = choose([7, 24, 64])
     if len(arguments.sources) > 1 and generator.random() < 0.2:
@@ -145,7 +155,10 @@ class Program:
             world_size=world_size,
             packing=length
             and exactstream.PackingOptions(
-                length, *token_ids, split_documents=arguments.split_documents
+                length,
+                *token_ids,
+                split_documents=arguments.split_documents,
+                overlong_rows=arguments.overlong_rows,
             ),
             **arguments.keywords,
         )

@@ -20,6 +20,7 @@ class Job(Struct, frozen=True):
     split_count: int = 24
     is_balanced: bool = False  # Each launch draws its `Balance`.
     batch_size_target: int | None = None  # That of an `ElasticBatchSize`.
+    split_documents: bool = True
 
     @property
     def is_mixture(self):
@@ -43,6 +44,9 @@ def create_job(name, epoch_count):
         "balanced-drop-last": Job(single, drop_last=True, is_balanced=True),
         "balanced-packed": Job(single, is_packed=True, split_count=10, is_balanced=True),
         "balanced-packed-mixed": Job(repeating, is_packed=True, is_balanced=True),
+        "balanced-whole-mixed": Job(
+            repeating, is_packed=True, is_balanced=True, split_documents=False
+        ),
         "balanced-mixed-state-dict": Job(mixture, uses_state_dict=True, is_balanced=True),
         "elastic-plain": Job(single, is_balanced=True, batch_size_target=24),
         "elastic-packed-mixed": Job(
@@ -62,6 +66,7 @@ RELAYED_JOB_NAMES = ("relayed-plain", "relayed-packed-mixed")
 BALANCED_JOB_NAMES = (
     *("balanced-plain", "balanced-drop-last", "balanced-packed", "balanced-packed-mixed"),
     *("balanced-mixed-state-dict", "elastic-plain", "elastic-packed-mixed"),
+    "balanced-whole-mixed",
 )
 
 

@@ -210,7 +210,12 @@ class DeliveryTally:
         self.split_sequences[split_key].append(item.row_id)
         if item.epoch >= self.job.epoch_counts[item.source]:
             yield "duplicate", f"{key} exceeds epoch_count"
-        if self.job.is_packed and item.value.padding_token_count:
+        if not self.job.split_documents:
+            rows = corpus.generate_rows(item.source)
+            for row_id, _, stop in list_token_ranges(item):
+                if stop <= rows[row_id].token_count < corpus.SEQUENCE_LENGTH:
+                    yield "split_document", f"row {row_id} of {key}"
+        elif self.job.is_packed and item.value.padding_token_count:
             if key in self.padded_epochs:
                 yield "padding", f"{key} has a second padded sequence"
             self.padded_epochs.add(key)

@@ -32,6 +32,22 @@ def test_changing_program_keeps_the_promises(recording):
     assert list(check_recording(recording)) == []
 
 
+@pytest.mark.parametrize("overlong_rows", ["split", "truncate", "reject"])
+def test_program_with_whole_documents_keeps_the_promises(tmp_path, monkeypatch, overlong_rows):
+    monkeypatch.setenv("EXACTSTREAM_HOST", "127.0.0.1")
+    client.create_corpus(tmp_path / "corpus")
+    program = Program(1, tmp_path / "corpus", str(tmp_path / "checkpoints"))
+    sources = {"math": SourceArguments(1, 2, (0.0, 1.0), None, False)}
+    keywords = {"split_count": 4, "max_bad_row_fraction": 1}
+    program.arguments = Arguments(sources, 12, 16, keywords, False, overlong_rows=overlong_rows)
+    recording = program.record_launches()
+    assert list(check_recording(recording)) == []
+    for step in {id(step): step for steps in recording.lineages for step in steps}.values():
+        other = "truncate" if overlong_rows == "split" else "split"
+        step.arguments = replace(step.arguments, overlong_rows=other)
+    assert list(check_recording(recording))
+
+
 def alter_recording(recording, violation_name):
     """Cause the violation in the last lineage, most of them in its first step."""
     lineage = recording.lineages[-1]

@@ -11,7 +11,7 @@ from tests.promises.resizing import checks, faults
 
 JOB_NAMES = (
     *("plain", "packed-mixed-repeating", "drop-last-retention"),
-    *("balanced-packed-mixed", "elastic-plain", "elastic-packed-mixed"),
+    *("balanced-packed-mixed", "balanced-whole-mixed", "elastic-plain", "elastic-packed-mixed"),
 )
 
 
