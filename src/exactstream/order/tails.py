@@ -109,26 +109,26 @@ def _skip_tokens(part: _RemainingTokens, token_count: int, checksum: int) -> _Re
 
 def _select_items(parts: list[_RemainingTokens], item_length: int) -> list[list[_RemainingTokens]]:
     """A started row comes first in its item. A row without tokens stays before the next row."""
-    empty_parts: list[list[_RemainingTokens]] = [[]]  # Those before each row, and after the last.
-    for part in parts:
-        if part.start < part.stop:
-            empty_parts.append([])
-        else:
-            empty_parts[-1].append(part)
-    parts = [part for part in parts if part.start < part.stop]
+    empty_parts: dict[int, list[_RemainingTokens]] = {}  # By the index of the next other part.
+    all_parts, parts = parts, []
+    for part in all_parts:
+        (parts if part.start < part.stop else empty_parts.setdefault(len(parts), [])).append(part)
     lengths = [part.start - part.stop if part.start else part.stop for part in parts]
     items: list[list[_RemainingTokens]] = []
     start = 0
     while selection := select_rows(lengths, start, len(parts), item_length, is_complete=True):
-        items.append([])
+        item: list[_RemainingTokens] = []
         for index, count in zip(selection.indices, selection.token_counts, strict=True):
+            item += empty_parts.pop(index, ())
             part = parts[index]
-            items[-1] += [*empty_parts[index], part._replace(stop=(stop := part.start + count))]
-            empty_parts[index].clear()
-            parts[index], lengths[index] = part._replace(start=stop), stop - part.stop
+            lengths[index] = (stop := part.start + count) - part.stop
+            if stop < part.stop:
+                part, parts[index] = part._replace(stop=stop), part._replace(start=stop)
+            item.append(part)
+        items.append(item)
         start = selection.indices[0]
     if items:
-        items[-1] += empty_parts[-1]
+        items[-1] += empty_parts.get(len(parts), ())
     return items
 
 
