@@ -4,6 +4,7 @@ import csv
 import gzip
 import io
 import random
+from itertools import count
 from pathlib import Path
 
 import pytest
@@ -12,6 +13,7 @@ import zstandard
 from exactstream import CsvOptions, build_index
 from exactstream.errors import ConfigurationError, DataError
 from exactstream.formats.base import ReadOptions
+from exactstream.formats.csv_reader import open_csv
 from exactstream.index import open_index
 from tests.support.jsonl_files import encode_rows
 
@@ -88,18 +90,33 @@ def test_long_field_and_unnamed_column():
 
 @pytest.mark.parametrize(
     "texts",
-    [['"Hello," he said', 'a 5" disk', '"Quoted"'], ['"opens', "plain", 'closes"'], ["a\rb"]],
+    [
+        ['"Hello," he said', 'a 5" disk', '"Quoted"'],
+        ['"opens', "plain", 'closes"', '5" disk'],
+        ["a\rb"],
+    ],
 )
 def test_tsv_without_quoting_keeps_its_quotes(texts):
     content = "id\ttext\n" + "".join(f"{i}\t{text}\n" for i, text in enumerate(texts))
     assert [row["text"] for row in index_rows(content, "a.tsv")] == texts
 
 
+@pytest.mark.parametrize("name", ["a.csv", "a.tsv"])
+def test_any_text_of_a_quoting_writer_is_restored(name):
+    generator, characters = random.Random(0), ["a", " ", '"', ",", "\t", "\n", "\r\n", ";", "é"]
+    for _ in range(3000):
+        texts = ("".join(generator.choices(characters, k=generator.randrange(8))) for _ in count())
+        rows = [{"id": str(i), "x": next(texts), "y": next(texts)} for i in range(3)]
+        text = format_rows(rows, delimiter="\t" if name == "a.tsv" else ",")
+        with open_csv(io.BytesIO(text.encode()), name, None) as reader:
+            assert list(reader.iterate_records()) == [list(row.values()) for row in rows], text
+
+
 @pytest.mark.parametrize(
     ("record", "message"),
     [
         (b"9,a,b", "line 3 has 3 fields, expected 2"),
-        (b"9", "line 3 has 1 fields"),
+        (b"9", "line 3 has 1 field,"),
         (b'9,"a\nb,c",d', "lines 3 to 4 has 3 fields"),
         (b'9,"never closed', "line 3 has a quote"),
         (b'9,"say "hi""', "line 3 has a quote"),
@@ -142,6 +159,7 @@ def test_random_rows_between_cut_ones_are_all_kept(name):
         ("Export,,\nid,a,b\n1,2,3\n", "line 1 looks like a row or a title"),
         ("Group,,Other\nid,a,b\n1,2,3\n", "line 1 looks like a row or a title"),
         ("Export\nid,text\n1,a\n", "2 of 2 rows have another count, mostly 2"),
+        ('id\ttext\n1\t"opens\n2\tcloses"\n', "--csv-quoting or --no-csv-quoting"),
         ("id,id\n1,2\n", "repeats a name"),
         ('id,text\n1,a\n2,"cut\nin the', "truncated: the quote in line 3"),
         ("id,text\n1,a\n" + "\0" * 600, "line 3 has 512 zero bytes"),
@@ -151,11 +169,15 @@ def test_random_rows_between_cut_ones_are_all_kept(name):
         (zstandard.compress(TEXT.encode() * 9000)[:-9], "truncated"),
         (b"id,caf\xe9\n1,a\n", "header in line 1 is not valid utf-8.*--csv-encoding"),
     ],
-    ids=range(12),
+    ids=range(13),
 )
 def test_ambiguous_or_damaged_file_is_refused(content, cause):
     with pytest.raises(DataError, match=f"a.csv: .*{cause}"):
         index_rows(content)
+
+
+def test_rows_before_damage_can_be_kept():
+    assert index_rows(TEXT + "9,cut" + "\0" * 600, allow_damaged=True) == ROWS
 
 
 def test_options_resolve_an_ambiguous_file():

@@ -7,7 +7,7 @@ import re
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
-from itertools import islice
+from itertools import chain, islice
 from typing import BinaryIO, NamedTuple
 
 from exactstream.formats.base import DamagedFileError
@@ -15,14 +15,15 @@ from exactstream.formats.csv_options import CsvOptions
 from exactstream.formats.decompression import DECOMPRESSION_ERRORS, open_checked, open_decompressed
 from exactstream.formats.json_scan import MAX_ROW_BYTES
 
-_HEAD_BYTES = 64 << 10
+_HEAD_BYTES = _CHUNK_LENGTH = 64 << 10
 _DELIMITERS = ",\t;|"
 _ZERO_SECTOR = "\0" * 512
 _SAMPLED_LINE_COUNT = 1000
 # After a malformed record, this many consecutive valid lines show that it has ended.
 _CONFIRMING_LINE_COUNT = 10
 _OTHER_CONTENT = re.compile(
-    r'\s*(?:<[!?a-z]|[\[{]\s*["{]|version https://git-lfs|PK\x03\x04|PAR1\x15|BZh\d1AY|.7zXZ)', re.I
+    r'\s*(?:<(?:[!?]|html|head|body|error)|[\[{]\s*["{]|version https://git-lfs|PK\x03\x04|PAR1\x15|BZh\d1AY|.7zXZ)',
+    re.I,
 )
 _VALUE_IN_HEADER = re.compile(r"(?s)[-+]?\d*[.,]?\d+|\w+://.*|.{100,}|(?:\S+ ){5,}\S+\.")
 _HEADER_REMEDY = (
@@ -51,7 +52,7 @@ def open_csv(stream: BinaryIO, path: str, options: CsvOptions | None) -> Iterato
         newline = "\r" if line_end and line_end[0] == "\r" else "\n"
         text = io.TextIOWrapper(open_checked(stream), encoding, "surrogateescape", newline)
         try:
-            yield CsvReader(text, ".tsv" in path.rpartition("/")[2].lower(), options)
+            yield CsvReader(text, newline, ".tsv" in path.rpartition("/")[2].lower(), options)
         finally:
             text.detach()
     except (*DECOMPRESSION_ERRORS, UnicodeError) as error:
@@ -61,8 +62,11 @@ def open_csv(stream: BinaryIO, path: str, options: CsvOptions | None) -> Iterato
 class CsvReader:
     """Yields the fields of each row, or a `MalformedRecord`. `names` is empty for a blank file."""
 
-    def __init__(self, text: io.TextIOWrapper, is_tsv: bool, options: CsvOptions) -> None:
-        self._text = text
+    def __init__(
+        self, text: io.TextIOWrapper, newline: str, is_tsv: bool, options: CsvOptions
+    ) -> None:
+        self._text, self._newline = text, newline
+        self._has_damage = False
         self._lines: list[str] = []  # Those before `_index` are consumed.
         self._index = self._discarded_line_count = self._searched_line_count = 0
         self._has_quoting = options.has_quoting
@@ -112,7 +116,7 @@ class CsvReader:
         """Raise `DamagedFileError` at the end if most rows contradict the header."""
         lines, names, field_counts = self._lines, self.names, Counter[int]()
         row_count, padding = 0, f"{self._delimiter} \r\n\x1a"
-        while self._index < len(lines) or self._read_line():
+        while self._index < len(lines) or self._read_lines():
             if 2 * self._index > len(lines) > _SAMPLED_LINE_COUNT:
                 del lines[: self._index]
                 self._discarded_line_count += self._index
@@ -150,18 +154,25 @@ class CsvReader:
                 "(--csv-delimiter)"
             )
 
-    def _read_line(self) -> bool:
-        if line := self._text.readline(MAX_ROW_BYTES + 1):
-            if len(line) > MAX_ROW_BYTES or ("\0" in line and _ZERO_SECTOR in line):
-                raise DamagedFileError(
-                    f"line {self._discarded_line_count + len(self._lines) + 1} has 512 zero bytes, "
-                    f"as in an unfinished download, or more than {MAX_ROW_BYTES} characters"
-                )
-            self._lines.append(line)
-        return bool(line)
+    def _read_lines(self) -> bool:
+        """Append the next lines. Damage is raised only once those before it have been used."""
+        if self._has_damage:
+            raise DamagedFileError(
+                f"line {self._discarded_line_count + len(self._lines) + 1} has 512 zero bytes, "
+                f"as in an unfinished download, or more than {MAX_ROW_BYTES} characters"
+            )
+        text = self._text.read(_CHUNK_LENGTH) + self._text.readline(MAX_ROW_BYTES + 1)
+        lines = [line + self._newline for line in text.split(self._newline)]
+        lines[-1] = lines[-1][:-1]
+        for index, line in enumerate(lines if len(text) > MAX_ROW_BYTES or "\0" in text else ()):
+            if len(line) > MAX_ROW_BYTES or _ZERO_SECTOR in line:
+                self._has_damage, lines = True, lines[:index]
+                break
+        self._lines += (lines := list(filter(None, lines)))
+        return bool(lines) or (self._has_damage and self._read_lines())
 
     def _iterate_lines(self, index: int) -> Iterator[str]:
-        while index < len(self._lines) or self._read_line():
+        while index < len(self._lines) or self._read_lines():
             yield self._lines[index]
             index += 1
 
@@ -173,8 +184,9 @@ class CsvReader:
             self._has_quoting = self._detect_quoting(index)
         if not (has_quote and self._has_quoting) and not self._skips_spaces:
             return line.rstrip("\r\n").split(self._delimiter), 1  # It is 10 times as fast.
+        stop = len(self._lines)  # Only lines that are not read yet need a call of Python code.
         reader = csv.reader(
-            self._iterate_lines(index),
+            chain(map(self._lines.__getitem__, range(index, stop)), self._iterate_lines(stop)),
             delimiter=self._delimiter,
             skipinitialspace=self._skips_spaces,
             quoting=csv.QUOTE_MINIMAL if self._has_quoting else csv.QUOTE_NONE,
@@ -190,10 +202,18 @@ class CsvReader:
         text = "".join(islice(self._iterate_lines(index), _SAMPLED_LINE_COUNT))
         quoted = r'"(?:[^"]++|"")*+(?:"(?=[\t\r\n]|\Z)|(?=\Z)(?<=\n))'
         fields = re.findall(rf'({quoted})|[^\t\r\n"]*+(")[^\t\r\n]*|[^\t\r\n]+', text)
-        # A field that spans whole rows only looks quoted.
-        row = rf"\n[^\t\n]*(?:\t[^\t\n]*){{{max(1, len(self.names) - 1)}}}(?:\n|\Z)"
-        quoted_count = sum(1 for field, _ in fields if field and not re.search(row, field))
-        return 2 * quoted_count > sum(map(any, fields))
+        # If each line is a complete row, a pair of quotes in different lines proves nothing.
+        tab_counts = {line.count("\t") for line in text.split("\n") if line.strip()}
+        is_row_per_line = tab_counts == {len(self.names) - 1} != {0}
+        votes = [
+            bool(f) for f, stray in fields if stray or (f and not (is_row_per_line and "\n" in f))
+        ]
+        if not votes:
+            raise DamagedFileError(
+                "its quotes can be text or enclose a field of several lines; pass "
+                "csv=CsvOptions(has_quoting=...) (--csv-quoting or --no-csv-quoting)"
+            )
+        return 2 * sum(votes) > len(votes)
 
     def _count_malformed_lines(self, parsed_line_count: int) -> int:
         """Return the length of the record at `_index`, whose quotes are invalid.
@@ -245,7 +265,7 @@ class CsvReader:
             )
         if fields is None:
             return "has a quote that is not closed, or not doubled inside a quoted field"
-        return f"has {len(fields)} fields, expected {len(self.names)}"
+        return f"has {len(fields)} field{'s' * (len(fields) > 1)}, expected {len(self.names)}"
 
     def _describe_lines(self, line_count: int) -> str:
         first = self._discarded_line_count + self._index + 1
