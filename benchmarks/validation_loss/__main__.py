@@ -20,7 +20,7 @@ from benchmarks.validation_loss.trial import measure_loss
 
 _VARIANTS = ("rows", "packed")
 _PERMUTATION = "permutation"
-_ORDERS = ("shuffled-copy", "in-place")
+_ORDERS = ("shuffled-copy", "in-place", "published-early")
 
 
 def describe_losses(losses: np.ndarray, permutation_losses: np.ndarray) -> list[str]:
@@ -38,6 +38,7 @@ def main() -> None:
     parser.add_argument("directory", type=Path)
     parser.add_argument("--seeds", type=int, nargs="+", default=range(8))
     parser.add_argument("--orders", nargs="*", choices=_ORDERS, default=_ORDERS)
+    parser.add_argument("--variants", nargs="+", choices=_VARIANTS, default=_VARIANTS)
     parser.add_argument("--process-count", type=int, help="default: one per core")
     arguments = parser.parse_args()
     arguments.directory.mkdir(parents=True, exist_ok=True)
@@ -46,11 +47,16 @@ def main() -> None:
         tempfile.TemporaryDirectory() as corpora_directory,
         ProcessPoolExecutor(arguments.process_count, get_context("spawn")) as executor,
     ):
-        for variant, order in product(_VARIANTS, [_PERMUTATION, *arguments.orders]):
+        for variant, order in product(arguments.variants, [_PERMUTATION, *arguments.orders]):
             index_location = None
             if order != _PERMUTATION:
                 directory = Path(corpora_directory, f"{variant}-{order}")
-                description = data.index_corpus(variant, directory, is_copied=order != "in-place")
+                description = data.index_corpus(
+                    variant,
+                    directory,
+                    is_copied=order != "in-place",
+                    publish_early=order == "published-early",
+                )
                 print(f"{variant}, {order}: {description}", flush=True)
                 index_location = directory / "index"
             measure = partial(measure_loss, arguments.directory, variant, index_location)

@@ -17,12 +17,14 @@ import zstandard
 from benchmarks.harness.text import generate_lengths
 from exactstream import Loader, PackingOptions, build_index
 from exactstream.index import open_index
+from exactstream.index.building import early_publication
 from exactstream.index.shuffled import groups
 
 _BATCH_SIZE = 32
 _STEP_COUNT = 15_360
 _SEQUENCE_LENGTH = 64  # Also the mean length of a packed row, like 16 KB of text and 4,096 tokens.
 _FILE_COUNT = 1024
+_FIRST_FILE_COUNT = 2  # Of the first partition, like 128 of 60,000.
 _SEGMENT_COUNT = 6 * _FILE_COUNT
 _BLOCK_BYTES = 300  # About 4 rows.
 _SEPARATOR = b"\0"
@@ -52,7 +54,9 @@ def _cut_rows(variant: str, *, is_validation: bool = False) -> list[bytes]:
     return [text[start:stop] for start, stop in pairwise(offsets[offsets <= len(text)].tolist())]
 
 
-def index_corpus(variant: str, directory: Path, *, is_copied: bool) -> str:
+def index_corpus(
+    variant: str, directory: Path, *, is_copied: bool, publish_early: bool = False
+) -> str:
     """Write the files and their index into `directory`, and return a description of the index.
 
     Single-frame zstd files get a shuffled copy, and uncompressed files are read in place.
@@ -67,9 +71,14 @@ def index_corpus(variant: str, directory: Path, *, is_copied: bool) -> str:
         patch("exactstream.index.building.publish.MAX_SEGMENT_COUNT", _SEGMENT_COUNT),
         patch("exactstream.index.building.publish._MIN_COPY_SEGMENT_COUNT", _SEGMENT_COUNT),
         patch("exactstream.index.shuffled.groups.MAX_GROUP_FILE_COUNT", groups.GROUP_FILE_COUNT),
+        patch.multiple(early_publication, FIRST_FILE_COUNT=_FIRST_FILE_COUNT, MIN_FIRST_BYTES=0),
     ):
         summary = build_index(
-            directory / "data", directory / "index", block_bytes=_BLOCK_BYTES, process_count=1
+            directory / "data",
+            directory / "index",
+            block_bytes=_BLOCK_BYTES,
+            process_count=1,
+            publish_early=publish_early,
         )
     with open_index(directory / "index") as index:
         group_count = len(set(index.copy_reader.row_map.file_groups)) if is_copied else 0

@@ -113,6 +113,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="make and verify a shuffled copy, after which the data files may be deleted",
     )
     parser.add_argument(
+        "--publish-early",
+        action="store_true",
+        help="publish a first build in growing partitions, so that a job can start within minutes",
+    )
+    parser.add_argument(
         "--block-bytes",
         type=parse_count,
         metavar="COUNT",
@@ -182,6 +187,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             prefer_in_place=arguments.prefer_in_place,
             always_copy=arguments.always_copy,
             detach=arguments.detach,
+            publish_early=arguments.publish_early,
             process_count=arguments.processes,
             max_temporary_bytes=arguments.max_temporary_bytes,
             rank=rank,
@@ -211,7 +217,7 @@ def _estimate_index(
         options = choose_scan_options(
             files,
             arguments.block_bytes,
-            arguments.always_copy or arguments.detach,
+            arguments.always_copy or arguments.detach or arguments.publish_early,
             arguments.prefer_in_place,
             token_files,
             arguments.columns,

@@ -61,6 +61,7 @@ class AuditedPlanner(Planner):
         self.record_phase(LoggedPhase(self.phase_index + 1, tuple(self._requests), *transition))
         active_indices, self._requests = self._schedule.shares, []
         super()._change_phase(transition)
+        self.auditor.follow_phase(transition.phase)
         sources = transition.phase.sources
         for index in (index for index in active_indices if sources[index].is_finished):
             logger.log(

@@ -29,6 +29,7 @@ from exactstream.order.state import (
     CHANGED_TRANSFORM_REMEDY,
     JobSettings,
     JobState,
+    Phase,
     RowOutcome,
     list_required_sources,
 )
@@ -101,6 +102,10 @@ class Auditor(ABC):
     @property
     def is_idle(self) -> bool:
         return not self._pending
+
+    def follow_phase(self, phase: Phase) -> None:
+        """A partition that `phase` has added raises the source's limit of bad rows."""
+        self._sources |= {s.settings.name: s for s in phase.sources if s.settings.partitions}
 
     def list_awaited_workers(self) -> list[int]:
         return sorted({worker for worker, _ in self._pending.values()})

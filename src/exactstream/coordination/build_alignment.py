@@ -10,6 +10,7 @@ _BUILD_FIELDS = (
     "block_count",
     "decoded_byte_count",
     "has_shuffled_copy",
+    "partitions",
 )
 
 

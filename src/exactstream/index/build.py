@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from exactstream.errors import ConfigurationError
+from exactstream.errors import ConfigurationError, CoordinationError
 from exactstream.formats.base import ReadOptions, check_names
 from exactstream.formats.csv_options import CsvOptions
 from exactstream.formats.registry import find_format_by_extension
@@ -24,6 +24,7 @@ from exactstream.index.building.detached import (
     keep_scan_options,
     warn_of_builds_in_place,
 )
+from exactstream.index.building.early_publication import select_partition
 from exactstream.index.building.kept_blocks import plan_scan_tasks
 from exactstream.index.building.listing import DataFile, add_content_versions, list_data_files
 from exactstream.index.building.scan import TaskInputs, compute_key
@@ -47,7 +48,7 @@ from exactstream.index.index_log import read_index_log
 from exactstream.index.layout import Root
 from exactstream.index.selection import IgnoredFile, SelectionRequest
 from exactstream.index.shuffled.groups import divide_scan_by_groups, find_kept_files
-from exactstream.storage import Location, StorageOptions, open_store
+from exactstream.storage import Location, StorageOptions, Store, open_store
 from exactstream.validation import (
     check_integer,
     check_number,
@@ -130,6 +131,10 @@ def build_index(
     # and the copy takes storage. Turn it on for a long run on a file system. See the same entry.
     always_copy: bool = False,
     detach: bool = False,
+    # Lets a job start minutes into a first build. Off because the build then costs more CPU time,
+    # and row IDs do not follow the sorted paths. Turn it on if training would wait for the build.
+    # See journal/training-during-a-build.md.
+    publish_early: bool = False,
     process_count: int | None = None,
     max_temporary_bytes: int | None = None,
     rank: int = 0,
@@ -178,6 +183,8 @@ def build_index(
         always_copy: Whether the index holds a shuffled copy in every case.
         detach: Whether to make a shuffled copy, read all of it back, and so allow the deletion of
             the data files. This and all later builds in `index_location` then keep deleted files.
+        publish_early: Whether a first build publishes growing partitions of the files, on which a
+            job can start. It implies `always_copy`. Every later call finishes such a build.
         process_count: The number of scanning processes. The default is one per available core.
         max_temporary_bytes: The space in `TMPDIR` for the rows that await their shuffle, by default
             half of the free space. Rows that do not fit pass through `index_location`.
@@ -231,96 +238,133 @@ def build_index(
         files, ignored_files = list_data_files(data_store, request, paths)
         if rank == 0:
             _log_ignored_files(ignored_files)
+        always_copy = always_copy or publish_early
         options = choose_scan_options(
             files, block_bytes, always_copy, prefer_in_place, token_files, columns, key_columns, csv
         )
         files = add_content_versions(data_store, files)
-        log_state = read_index_log(index_store).read_listed_state()
-        if world_size == 1:  # Another rank would not notice that a result is gone.
-            delete_incomplete_results(index_store)
-        # Rank 0 deletes results after publishing, so a late rank lists them before anything else.
-        finished_names = distributed.list_finished_tasks(index_store)
-        replaced_key = distributed.read_published_key(index_store)
-        previous = find_previous_build(
-            index_store, previous_index, storage_options, allow_damaged_index
-        )
-        own_build = previous if previous and previous.location == index_store.location else None
-        options = adapt_scan_options(options, files, previous)
-        local_build = previous and previous.find_build(index_store.location)
-        detach = bool(detach or (local_build and local_build.root.is_detached))
-        if detach and prefer_in_place:
-            raise ConfigurationError("prefer_in_place=True is not possible in a detached index")
-        files = add_deleted_files(local_build, files, [file.path for file in ignored_files])
-        if local_build and any(file.is_deleted for file in files):
-            options = keep_scan_options(options, local_build, block_bytes)
-        # Only a scan with `key_columns` omits the columns that `columns` lacks.
-        scan_options = options if key_columns else msgspec.structs.replace(options, columns=None)
-        read_tombstones(index_store)  # Reports their damage before the scan stages erased rows.
-        if rank == 0:
-            restore_tables(index_store)
-        if previous_index is not None and rank == 0:
-            own_table = previous.find_table(index_store.location) if previous else None
-            inherit_tombstones(
-                index_store, own_table, previous_index, storage_options, list_absent_ids(own_table)
+
+        def run_build(files: list[DataFile], options: ScanOptions, detach: bool) -> None:
+            """Publish `files`, or their next partition."""
+            log_state = read_index_log(index_store).read_listed_state()
+            if world_size == 1:  # Another rank would not notice that a result is gone.
+                delete_incomplete_results(index_store)
+            # Rank 0 deletes results after publishing, so a late rank lists them first.
+            finished_names = distributed.list_finished_tasks(index_store)
+            replaced_key = distributed.read_published_key(index_store)
+            previous = find_previous_build(
+                index_store, previous_index, storage_options, allow_damaged_index
             )
-        # Unlike `previous`, this is the same before and after rank 0 publishes.
-        imported_fingerprint = previous.imported_fingerprint if previous else ""
-        optional_keys = [*cleaned_paths, confirm_deletions, "detached" * detach]
-        if previous_index is not None:  # After a takedown there, this index is not up to date.
-            with closing(open_store(previous_index, storage_options)) as previous_store:
-                optional_keys.append(read_index_log(previous_store).state.tombstone_checksum)
-        key = compute_key(
-            data_store.location,
-            files,
-            options,
-            allow_damaged,
-            imported_fingerprint,
-            *filter(None, optional_keys),
-        )
-        digest_tasks = plan_digest_tasks(previous, data_store.location, files)
-        kept_files = find_kept_files(own_build, data_store.location, files, options, finished_names)
-        if local_build:
-            check_deleted_files(local_build, data_store.location, files, kept_files)
-        scanned_files = [file for file in files if file.path not in kept_files]
-        previous_key = previous.compute_history_key() if previous else ""
-        tasks = plan_scan_tasks(
-            own_build, data_store.location, scanned_files, scan_options, previous_key
-        )
-        plan = BuildPlan(
-            key,
-            replaced_key,
-            data_store.location,
-            files,
-            tasks,
-            options,
-            allow_damaged,
-            previous,
-            digest_tasks,
-            kept_files,
-            cleaned_paths,
-            confirm_deletions or "",
-            log_state,
-            previous_index,
-            detach or is_copy_certain(files, options, bool(kept_files), data_store, index_store),
-            detach,
-        )
-        if plan.is_copy_certain:
-            plan = divide_scan_by_groups(plan, scan_options, world_size)
-        RankBuilder(
-            plan,
-            inputs,
-            data_store,
-            index_store,
-            finished_names,
-            rank,
-            world_size,
-            timeout_seconds,
-            process_count,
-            report_progress,
-            max_temporary_bytes,
-        ).run_build()
-        root, table = recover_build(index_store, allow_damaged_index=False)
-        if detach and rank == 0:
+            own_build = previous if previous and previous.location == index_store.location else None
+            options = adapt_scan_options(options, files, previous)
+            local_build = previous and previous.find_build(index_store.location)
+            detach = bool(detach or (local_build and local_build.root.is_detached))
+            if detach and prefer_in_place:
+                raise ConfigurationError("prefer_in_place=True is not possible in a detached index")
+            files = add_deleted_files(local_build, files, [file.path for file in ignored_files])
+            is_unfinished = bool(local_build and local_build.root.is_unfinished)
+            if previous_index is not None and (publish_early or is_unfinished):
+                raise ConfigurationError("a build with publish_early cannot have previous_index")
+            if local_build and (is_unfinished or any(file.is_deleted for file in files)):
+                options = keep_scan_options(options, local_build, block_bytes)
+            partitioning = None
+            if previous_index is None:
+                files, partitioning = select_partition(
+                    files, previous, data_store.location, options, publish_early
+                )
+            # Only a scan with `key_columns` omits the columns that `columns` lacks.
+            scan_options = (
+                options if key_columns else msgspec.structs.replace(options, columns=None)
+            )
+            read_tombstones(index_store)  # Reports their damage before the scan stages erased rows.
+            if rank == 0:
+                restore_tables(index_store)
+            if previous_index is not None and rank == 0:
+                own_table = previous.find_table(index_store.location) if previous else None
+                inherit_tombstones(
+                    index_store,
+                    own_table,
+                    previous_index,
+                    storage_options,
+                    list_absent_ids(own_table),
+                )
+            # Unlike `previous`, this is the same before and after rank 0 publishes.
+            imported_fingerprint = previous.imported_fingerprint if previous else ""
+            optional_keys = [*cleaned_paths, confirm_deletions, "detached" * detach]
+            optional_keys.append("unfinished" * bool(partitioning and not partitioning.is_last))
+            if previous_index is not None:  # After a takedown there, this index is not up to date.
+                with closing(open_store(previous_index, storage_options)) as previous_store:
+                    optional_keys.append(read_index_log(previous_store).state.tombstone_checksum)
+            key = compute_key(
+                data_store.location,
+                files,
+                options,
+                allow_damaged,
+                imported_fingerprint,
+                *filter(None, optional_keys),
+            )
+            digest_tasks = plan_digest_tasks(previous, data_store.location, files)
+            kept_files = find_kept_files(
+                own_build, data_store.location, files, options, finished_names
+            )
+            if local_build:
+                check_deleted_files(local_build, data_store.location, files, kept_files)
+            scanned_files = [file for file in files if file.path not in kept_files]
+            previous_key = previous.compute_history_key() if previous else ""
+            tasks = plan_scan_tasks(
+                own_build, data_store.location, scanned_files, scan_options, previous_key
+            )
+            plan = BuildPlan(
+                key,
+                replaced_key,
+                data_store.location,
+                files,
+                tasks,
+                options,
+                allow_damaged,
+                previous,
+                digest_tasks,
+                kept_files,
+                cleaned_paths,
+                confirm_deletions or "",
+                log_state,
+                previous_index,
+                detach
+                or is_copy_certain(files, options, bool(kept_files), data_store, index_store),
+                detach,
+                partitioning,
+            )
+            if plan.is_copy_certain:
+                plan = divide_scan_by_groups(plan, scan_options, world_size)
+            RankBuilder(
+                plan,
+                inputs,
+                data_store,
+                index_store,
+                finished_names,
+                rank,
+                world_size,
+                timeout_seconds,
+                process_count,
+                report_progress,
+                max_temporary_bytes,
+            ).run_build()
+
+        while True:  # Once for each partition.
+            generation = read_index_log(index_store).state.generation
+            try:
+                run_build(files, options, detach)
+            except CoordinationError:
+                if not _has_later_partition(index_store, generation):
+                    raise
+                continue  # The other ranks have overtaken this one.
+            root, table = recover_build(index_store, allow_damaged_index=False)
+            if not root.is_unfinished:
+                break
+            if rank == 0:
+                counts = root.file_count, root.final_file_count
+                logger.warning("published %d of %d files, on which jobs can train", *counts)
+        if root.is_detached and rank == 0:
             warn_of_builds_in_place(index_store, storage_options)
     summary = _create_summary(index_store.location, root, table, ignored_files)
     if rank == 0:
@@ -329,6 +373,12 @@ def build_index(
         for file in summary.damaged_files:
             logger.warning("kept %d rows of damaged %r: %r", file.row_count, file.path, file.damage)
     return summary
+
+
+def _has_later_partition(store: Store, generation: int) -> bool:
+    if read_index_log(store).state.generation == generation:
+        return False
+    return bool(recover_build(store, allow_damaged_index=False)[0].partitions)
 
 
 def _check_globs(name: str, value: str | Sequence[str] | None) -> Sequence[str]:
@@ -352,7 +402,7 @@ def choose_scan_options(
     block_bytes = check_optional_count("block_bytes", block_bytes, _BLOCK_BYTES_LIMIT)
     columns = ReadOptions(columns).columns
     if prefer_in_place and (always_copy or columns):
-        other = "always_copy=True" if always_copy else "columns"
+        other = "always_copy=True or publish_early=True" if always_copy else "columns"
         raise ConfigurationError(f"set only one of prefer_in_place=True and {other}")
     decoded_size = sum(
         file.size * _TYPICAL_COMPRESSION_RATIOS.get(find_format_by_extension(file.path) or "", 1)

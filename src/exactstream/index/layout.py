@@ -77,6 +77,15 @@ class CopyLayout(msgspec.Struct):
     columns: tuple[str, ...] | None = None  # Those that the copy holds, if not all.
 
 
+class StoredPartition(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """Describes the build that added a partition. `fingerprint` is that of its content."""
+
+    row_count: int
+    block_count: int
+    decoded_byte_count: int
+    fingerprint: str
+
+
 class Root(msgspec.Struct):
     """The one object that `open_index` reads."""
 
@@ -105,6 +114,13 @@ class Root(msgspec.Struct):
     has_key_columns: bool = False
     is_detached: bool = False  # See `index/building/detached.py`.
     lookup_hash: int = 0  # Names the list of the tables of `index/history/lookup_tables.py`.
+    partitions: list[StoredPartition] = []  # See `index/building/early_publication.py`.
+    final_fingerprint: str = ""  # That of the build with the last partition.
+    final_file_count: int = 0  # Expected.
+
+    @property
+    def is_unfinished(self) -> bool:
+        return self.final_fingerprint not in ("", self.fingerprint)
 
 
 class IndexPage(msgspec.Struct, array_like=True, gc=False):

@@ -91,6 +91,10 @@ def compute_period(settings: JobSettings, split_count: int) -> int:
 def apply_weights(settings: JobSettings, phase: Phase, step: int) -> Phase:
     """Give each source its settings at `step`. A source that `settings` omits is paused."""
     requested = {source.name: replace(source, weight_changes=()) for source in settings.sources}
+    for name, saved in phase.settings_by_name.items():
+        if saved.partitions and (source := requested.get(name)):
+            kept = replace(source, partitions=saved.partitions, row_count=saved.row_count)
+            requested[name] = kept.add_partitions(source.partitions)
     sources = (
         replace(s, settings=requested.get(s.settings.name, s.settings)) for s in phase.sources
     )

@@ -9,6 +9,7 @@ from exactstream.order.ownership import select_owned
 from exactstream.order.splits import Ranges
 from exactstream.order.state import (
     BadRow,
+    Partition,
     Phase,
     RowOutcome,
     SourcePhase,
@@ -62,6 +63,7 @@ class SplitSummary(Struct, frozen=True, array_like=True):
     # With `row_lengths` when packing: the token checksum of the cursor, then that of each row.
     checksums: list[int] = []
     delivered_mask: int = 0  # With `row_lengths` when packing.
+    next_partition: Partition | None = None  # If the source needs it, and its pass may end.
 
 
 class SummaryReport(Message, frozen=True):

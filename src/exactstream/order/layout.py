@@ -12,7 +12,7 @@ from exactstream.order.layout_v1 import LayoutV1
 from exactstream.order.layout_v2 import LayoutV2
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import IntArray, compute_offsets, derive_key
-from exactstream.order.state import WHOLE_SUBSET, JobSettings, Phase, SourcePhase
+from exactstream.order.state import WHOLE_SUBSET, JobSettings, Partition, Phase, SourcePhase
 
 
 class _RowMap(Protocol):
@@ -48,6 +48,8 @@ class CorpusShape(Protocol):
 
     def read_block_row_counts(self, segment_id: int) -> Sequence[int] | IntArray: ...
 
+    def load_partitions(self, partitions: Sequence[Partition]) -> None: ...
+
 
 class _FileOrderLayout(Layout):
     """Follows the files through a shuffled copy, for `shuffle=False`."""
@@ -69,12 +71,20 @@ def create_layout(
 ) -> Layout:
     """Return the layout of the source's current pass, which must have started."""
     source = phase.sources[source_index]
+    if source.settings.partitions:
+        corpus.load_partitions(source.settings.partitions)
     if corpus.selection.row_map.is_shuffled and not settings.shuffle:
         return _FileOrderLayout(corpus)
-    if source.settings.selection_key == (WHOLE_SUBSET, ""):
+    is_partitioned = source.settings.partitions and not source.epoch
+    if source.settings.selection_key == (WHOLE_SUBSET, "") and not is_partitioned:
         return _create_pass_layout(settings, source, corpus.block_count, corpus.segment_row_counts)
     create_inner = partial(_create_pass_layout, settings, source, source.settings.block_count)
-    return SubsetLayout(corpus.segment_row_counts, corpus.selection.stored_rows, create_inner)
+    rows, positions = corpus.selection.stored_rows, source.partition_positions
+    if is_partitioned:  # The result must not depend on which later partitions `corpus` has.
+        first, last = rows.find_row_ids(np.array([positions.start, positions.stop - 1]))
+        bounds = rows.bounds.clip(first, last + 1)
+        rows = RowRanges(bounds[::2], bounds[1::2])
+    return SubsetLayout(corpus.segment_row_counts, rows, create_inner, positions.start)
 
 
 def _create_pass_layout(

@@ -17,17 +17,19 @@ class SubsetLayout(Layout):
         segment_row_counts: IntArray,
         subset: RowRanges,
         create_inner_layout: Callable[[IntArray], Layout],
+        first_position: int = 0,
     ) -> None:
+        """A `first_position` above 0 needs an inner layout with one lane."""
         super().__init__(segment_row_counts)
         first_numbers = subset.count_rows_before(self._segment_starts)
         self._used_segment_ids = np.diff(first_numbers).nonzero()[0]
         self._first_numbers = first_numbers[self._used_segment_ids]
         self._inner = create_inner_layout(np.diff(first_numbers)[self._used_segment_ids])
-        self._subset = subset
+        self._subset, self._first_position = subset, first_position
         self.lane_count = self._inner.lane_count
 
     def locate_positions(self, positions: IntArray) -> tuple[IntArray, IntArray]:
-        indices, offsets = self._inner.locate_positions(positions)
+        indices, offsets = self._inner.locate_positions(positions - self._first_position)
         stored_positions = self._subset.find_row_ids(self._first_numbers[indices] + offsets)
         segment_ids = self._used_segment_ids[indices]
         return segment_ids, stored_positions - self._segment_starts[segment_ids]

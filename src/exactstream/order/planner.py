@@ -249,13 +249,18 @@ class Planner:
     def _rebalance_splits(self, request: SummaryRequest) -> None:
         """Move positions between splits or start tails. A tail can need a second request."""
         phase = self._schedule.create_next_phase(request.round_index * self.start.split_count)
-        tables = self._phases[self.phase_index]._replace(phase=phase)
         summaries = self._source_summaries
         for index in request.source_indices:
             summaries[index] = self._merge_summaries(index)
             self._check_bad_row_count(
                 index, sum(s.bad_row_count for s in summaries[index].values())
             )
+        for index, values in summaries.items():
+            source = phase.sources[index]
+            if partition := next((s.next_partition for s in values.values()), None):
+                settings = source.settings.add_partitions((*source.settings.partitions, partition))
+                phase = phase.replace_sources({index: replace(source, settings=settings)})
+        tables = self._phases[self.phase_index]._replace(phase=phase)
         if not request.needs_lengths and (
             indices := [i for i in summaries if self._rules.needs_lengths(tables, i, summaries[i])]
         ):

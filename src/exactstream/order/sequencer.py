@@ -32,6 +32,7 @@ from exactstream.order.state import (
     NONDETERMINISM_MESSAGE,
     JobSettings,
     JobState,
+    Partition,
     TokenRanges,
     get_job_epoch,
     needs_lookahead,
@@ -54,6 +55,7 @@ class Sequencer:
         confirmed_round: All ranks have, according to the planner.
         assembled_round: The items before this round have left `buffer` for `builder`.
         source_epochs: The current epoch of each source.
+        is_waiting_for_partition: Whether only another `advance_rounds` can notice its publication.
     """
 
     def __init__(
@@ -66,10 +68,12 @@ class Sequencer:
         recorder: ItemRecorder | None = None,
         *,
         has_fixed_rounds: bool = True,
+        poll_partition: Callable[[int, int], Partition | None] = lambda *_: None,
     ) -> None:
         """`state` holds the ascending `split_ids` only. `world_size` decides `Step.is_even`.
 
         `has_fixed_rounds` needs a planner that knows of all bad rows. See `_count_fixed_rounds`.
+        `poll_partition` takes a source's index and a partition's number, and must not block.
         """
         sources = state.phase.sources
         self.split_count = state.split_count
@@ -87,6 +91,7 @@ class Sequencer:
         self.buffer = buffer_type(*arguments, packing) if packing else ResultBuffer(*arguments)
         self._settings = settings
         self._send_event = send_event
+        self._poll_partition, self.is_waiting_for_partition = poll_partition, False
         self._start_slot = self._partial_slot = state.slot
         self._partial_changes: CursorChanges | None = None  # Of the slots before `_partial_slot`.
         # Bounds the rows of an epoch that are skipped without being bad, if there is no filter.
@@ -131,8 +136,10 @@ class Sequencer:
 
     @property
     def is_waiting_for_planner(self) -> bool:
-        return self._progress is not None and (
-            self.assembled_round < self.ready_round or self.is_phase_complete
+        return (
+            self._progress is not None
+            and not self.is_waiting_for_partition
+            and (self.assembled_round < self.ready_round or self.is_phase_complete)
         )
 
     @property
@@ -336,6 +343,8 @@ class Sequencer:
         has_unused_slots = phase.order_version == 1 and source.is_remixed
         if source.position_count < row_count or source.settings.has_filter or has_unused_slots:
             return 0
+        if source.settings.partitions and not source.epoch:  # Its limit grows.
+            return 0
         skipped_count = self._settings.get_bad_row_limit(row_count) + self._max_skipped_count
         return max(0, row_count - skipped_count) // self.split_count
 
@@ -397,6 +406,10 @@ class Sequencer:
     def _answer_summary_request(self) -> None:
         if (request := self._summary_request) is None:
             return
+        partitions = self._poll_partitions(request)
+        self.is_waiting_for_partition = None in partitions.values()
+        if self.is_waiting_for_partition:
+            return
         queue_ids = self._summarized_ids[self.queues.lengths[self._summarized_ids] > 0]
         if request.round_index < self.assembled_round:
             changes = self._unconfirmed_changes[0][1]
@@ -418,9 +431,22 @@ class Sequencer:
         report = SummaryReport({index: [] for index in request.source_indices})
         sources = self.queues.source_indices[queue_ids].tolist()
         for index, summary in zip(sources, summaries, strict=True):
-            report.summaries[index].append(summary)
+            partition = partitions.get(index)
+            report.summaries[index].append(
+                replace(summary, next_partition=partition) if partition else summary
+            )
         self._summary_request = None
         self._send_event(report)
+
+    def _poll_partitions(self, request: SummaryRequest) -> dict[int, Partition | None]:
+        """Return the next partition of each source whose tail can follow from `request`."""
+        settings, sources = self._settings, self.schedule.phase.sources
+        can_start_tail = request.needs_lengths or not (settings.is_mixture or settings.packing)
+        return {
+            index: self._poll_partition(index, len(sources[index].settings.partitions))
+            for index in request.source_indices
+            if can_start_tail and sources[index].needs_partition
+        }
 
     def _summarize_assembled_round(
         self, changes: CursorChanges, round_index: int, queue_ids: IntArray

@@ -43,6 +43,14 @@ def get_scheduled_value(first_value: T, changes: Changes[T], step: int) -> T:
     return changes[change_count - 1][1] if change_count else first_value
 
 
+class Partition(Struct, frozen=True, array_like=True):
+    """A part of an index that was published early. No pass of epoch 0 has rows of two."""
+
+    stop: int  # The source's rows in it and in the earlier ones.
+    fingerprint: str
+    is_last: bool
+
+
 class SourceSettings(Struct, frozen=True):
     name: str
     fingerprint: str
@@ -62,6 +70,15 @@ class SourceSettings(Struct, frozen=True):
     exclusion_key: str = ""
     has_shuffled_copy: bool = False  # A property of the index build, like `block_count`.
     added_after: str = ""  # The fingerprint of a build whose rows the source omits.
+    # Those that `row_count` covers. A job's settings have the first, and each pass of epoch 0 adds
+    # the next to the `SourcePhase` when it reaches its tail.
+    partitions: tuple[Partition, ...] = ()
+
+    def add_partitions(self, partitions: Sequence[Partition]) -> "SourceSettings":
+        """Append those of `partitions`, which start with the first one, that this value lacks."""
+        if not (added := partitions[len(self.partitions) :]):
+            return self
+        return replace(self, partitions=(*self.partitions, *added), row_count=added[-1].stop)
 
     @property
     def selection_key(self) -> tuple[tuple[float, float], str]:
@@ -196,11 +213,26 @@ class SourcePhase(Struct, frozen=True, omit_defaults=True):
 
     @property
     def position_limit(self) -> int:
-        """The position at which `epoch_count` ends this epoch; at most 0 after the last epoch."""
+        """The position at which the pass must end; at most 0 after the last epoch."""
         row_count, epoch_count = self.settings.row_count, self.settings.epoch_count
+        stop = self.partition_positions.stop
         if epoch_count is None:
-            return row_count
-        return min(row_count, max(1, round(epoch_count * row_count)) - self.epoch * row_count)
+            return stop
+        return min(stop, max(1, round(epoch_count * row_count)) - self.epoch * row_count)
+
+    @property
+    def partition_positions(self) -> range:
+        """The positions of the pass's partition, or those of the epoch if it has none."""
+        stops = [partition.stop for partition in self.settings.partitions if not self.epoch]
+        start = max((stop for stop in stops if stop <= self.first_position), default=0)
+        return range(start, min((s for s in stops if s > start), default=self.settings.row_count))
+
+    @property
+    def needs_partition(self) -> bool:
+        """Whether the pass cannot end until its settings have the next partition."""
+        partitions = self.settings.partitions
+        is_last = not partitions or partitions[-1].is_last
+        return not is_last and self.stop_position == self.settings.row_count
 
     @property
     def repeats(self) -> bool:

@@ -219,6 +219,7 @@ class RulesV2:
         else:
             for index in schedule.shares:
                 if phase.sources[index].tail_item_count == 0:
+                    assert not phase.sources[index].needs_partition
                     ended[index] = _end_pass(phase.sources[index], phase.first_round)
             phase = phase.replace_sources(ended)
             if phase.stop_item is not None:  # The ended sources may have been the last active ones.

@@ -33,7 +33,7 @@ from exactstream.order.steps import SOURCE_INDEX, Step, StepBoundary
 from exactstream.pipeline.peer_reader import PeerReader
 from exactstream.pipeline.row_processor import RowProcessor
 from exactstream.pipeline.row_requests import transform_requested_rows
-from exactstream.pipeline.scheduler import Scheduler
+from exactstream.pipeline.scheduler import POLL_SECONDS, Scheduler
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.pipeline.step_queue import (
     REFILL_SHARE,
@@ -300,7 +300,10 @@ class Pipeline:
             self._publish_status(*scheduler.measure_prefetch())
         if task:
             processor.start_task(task, self.wake_thread)
-        return 0.0 if is_busy else max(0.0, scheduler.read_policy.next_time - now)
+        seconds = 0.0 if is_busy else max(0.0, scheduler.read_policy.next_time - now)
+        return (
+            min(seconds, POLL_SECONDS) if scheduler.sequencer.is_waiting_for_partition else seconds
+        )
 
     def _advance_rounds(self, now: float) -> None:
         while self._released_step_count < self.consumed_step_count:

@@ -33,6 +33,7 @@ from exactstream.reading.read_policy import (
 from exactstream.reading.read_queue import ReadRequest
 from exactstream.reading.tasks import RowTask, take_task
 
+POLL_SECONDS = 0.05  # While the sequencer waits for a partition.
 _PLANNED_ROW_COUNT = 16_384  # Planned ahead of the demand, to amortize the cost of planning.
 _MIN_PLANNED_QUEUE_ROWS = 16
 # A queue with fewer than the first number of rounds beyond a phase's end is filled to the second.
@@ -83,6 +84,7 @@ class Scheduler:
             settings.world_size,
             recorder,
             has_fixed_rounds=settings.split_ids is None,
+            poll_partition=lambda index, number: sources[index].poll_partition(number),
         )
         names = self.sequencer.source_names
         sources = {i: settings.indexes[n] for i, n in enumerate(names) if n in settings.indexes}
@@ -191,7 +193,7 @@ class Scheduler:
         sequencer = self.sequencer
         self._consumed_item_count = item_count
         self._limits.record_steps(step_count, now)
-        if not self._is_idle:
+        if not self._is_idle or sequencer.is_waiting_for_partition:
             sequencer.advance_rounds(self._stop_slot)
             if self._limits.round_seconds and self._divides_round:
                 sequencer.assemble_partial_round()

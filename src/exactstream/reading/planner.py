@@ -147,8 +147,9 @@ class RowPlan:
             table, located = self._get_block_table(index), layout.locate_positions(positions)
             split_ids = sequencer.split_ids[columns].repeat(counts[queue_ids])
             known = np.delete([split_ids, *located], table.find_missing_pages(*located)[0], axis=1)
-            pairs = known[0] * source.block_count + table.find_blocks(*known[1:])[0]
-            split_ids, block_ids = np.divmod(encode_runs(pairs)[0], source.block_count)
+            block_count = source.block_count  # It can grow.
+            pairs = known[0] * block_count + table.find_blocks(*known[1:])[0]
+            split_ids, block_ids = np.divmod(encode_runs(pairs)[0], block_count)
             values = records[sequencer.source_names[index]] = dict[int, list[int]]()
             blocks = zip(block_ids.tolist(), table.list_blocks(block_ids), strict=True)
             for split_id, pair in zip(split_ids.tolist(), blocks, strict=True):

@@ -52,6 +52,7 @@ def read_rows(index: Index, row_ids: Sequence[int], epoch: int) -> Iterator[Sour
 
     Rows that the source excludes, or that are outside its subset, are neither read nor yielded.
     """
+    index.load_rows(row_ids)
     row_ids = index.selection.filter_row_ids(row_ids)
     positions = index.row_map.find_stored_positions(np.array(row_ids, np.int64))
     start = 0

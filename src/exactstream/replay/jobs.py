@@ -39,7 +39,7 @@ from exactstream.order.state import (
 )
 from exactstream.order.steps import Step, StepBoundary
 from exactstream.pipeline.row_processor import RowProcessor
-from exactstream.pipeline.scheduler import Scheduler
+from exactstream.pipeline.scheduler import POLL_SECONDS, Scheduler
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.reading.pass_rows import locate_row_ids
 from exactstream.threads import map_requests
@@ -118,6 +118,8 @@ class SingleRankJob(ABC):
             elif sequencer.is_finished:
                 return
             else:
+                if sequencer.is_waiting_for_partition:
+                    time.sleep(POLL_SECONDS)
                 self._advance_rounds(max(1, prefetch_stop_step - sequencer.builder.boundary.step))
 
     def is_in_first_phase(self, boundary: StepBoundary) -> bool:
@@ -229,8 +231,13 @@ class RowIdJob(SingleRankJob):
         super().__init__(interval, indexes)
         self._bad_row_ids = bad_row_ids
         self._layouts = LayoutCache(self._settings)
+        names = list(self._start.phase.settings_by_name)
         self.sequencer = Sequencer(
-            self._settings, self._start, range(self._start.split_count), self._send_event
+            self._settings,
+            self._start,
+            range(self._start.split_count),
+            self._send_event,
+            poll_partition=lambda index, number: indexes[names[index]].poll_partition(number),
         )
 
     def find_inexact_queues(

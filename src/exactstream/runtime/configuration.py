@@ -12,7 +12,9 @@ from msgspec import structs
 from exactstream.errors import ConfigurationError
 from exactstream.formats import ReadOptions
 from exactstream.index import Index, open_index
+from exactstream.index.deletion.exclusions import ExclusionRequest
 from exactstream.index.layout import get_file_table_name
+from exactstream.index.reading.growing import follow_partitions
 from exactstream.options import (
     MAX_BATCH_SIZE,
     BatchSizes,
@@ -36,6 +38,7 @@ from exactstream.order.state import (
 from exactstream.order.token_rows import convert_token_ids
 from exactstream.pipeline.settings import TableSettings
 from exactstream.runtime.environment import detect_rank
+from exactstream.runtime.replaced_indexes import set_first_partition
 from exactstream.runtime.shared_roots import read_shared_roots
 from exactstream.storage import Location, Store
 from exactstream.threads import map_requests
@@ -205,6 +208,16 @@ def open_sources(
     tables = iter(read_objects(locations, options.storage, worker, worker_count, names))
     calls = [(s, index, [*islice(tables, 2 if s.added_after else 1)]) for s, index in limited]
     map_requests(lambda arguments: _set_subset(*arguments), calls, is_concurrent=True)
+    if any(index.is_unfinished for index in indexes):
+        opened = {name: follow_partitions(index) for name, index in opened.items()}
+        requests = (
+            ExclusionRequest.from_arguments(s.excluded_paths, s.excluded_row_ids)
+            for s in sources.values()
+        )
+        if any(request.compute_key() for request in requests):
+            opened = {
+                n: i.get_finished_build("exclusions need all of them") for n, i in opened.items()
+            }
     return opened
 
 
@@ -213,7 +226,7 @@ def describe_source(
 ) -> SourceSettings:
     row_count = index.selection.rows.row_count
     weight, weight_changes = check_weight(source.weight)
-    return SourceSettings(
+    settings = SourceSettings(
         name,
         index.fingerprint,
         row_count,
@@ -232,6 +245,7 @@ def describe_source(
         has_shuffled_copy=index.row_map.is_shuffled,
         added_after=index.selection.added_after,
     )
+    return set_first_partition(settings, index)
 
 
 def set_batch_sizes(

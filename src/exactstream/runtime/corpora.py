@@ -61,7 +61,7 @@ def describe_corpora(
             corpus.inherit_exclusions,
             corpus.list_edited_paths,
             corpus.check_erased_rows,
-            index.fingerprint,
+            "" if index.is_unfinished else index.fingerprint,
             partial(check_token_headers, index),
             corpus.find_row_id_origin,
             partial(corpus.encode_takedown_record, index),
@@ -146,12 +146,14 @@ class _Corpus:
         return compute_record_key(self._tombstones)
 
     def encode_takedown_record(self, latest_index: Index) -> bytes:
-        return encode_record(latest_index, self._tombstones)
+        return encode_record(latest_index.get_finished_build(), self._tombstones)
 
     def find_recorded_rows(
         self, source: SourceSettings, records: dict[str, bytes]
     ) -> dict[str, bytes]:
-        return find_recorded_rows(self._get_build(source), self._tombstones, records)
+        build = self._get_build(source)
+        build = build.get_finished_build() if records else build
+        return find_recorded_rows(build, self._tombstones, records)
 
     def check_recorded_rows(
         self, source: SourceSettings, exclusions: Exclusions | None, rows: dict[str, bytes]
@@ -161,7 +163,7 @@ class _Corpus:
     def extend_exclusions(
         self, source: SourceSettings, exclusions: JobExclusions, find_table: FindTable
     ) -> Exclusions:
-        request, index = self._request, self._get_build(source)
+        request, index = self._request, self._get_build(source).get_finished_build()
         earlier = {
             key: entry
             for key, entry in exclusions.items()
@@ -213,6 +215,7 @@ class _Corpus:
         saved: JobExclusions,
         find_table: FindTable,
     ) -> Exclusions:
+        self._get_build(source).get_finished_build()
         own = result = exclusions.get(source.name) or Exclusions(source.fingerprint)
         others = {
             k: e

@@ -23,7 +23,29 @@ def pin_source(
         return source
     # The settings that describe an index, such as row_count, have the names of its attributes.
     values = {name: value for name, value in asdict(saved).items() if hasattr(index, name)}
-    return replace(source, **values, has_shuffled_copy=saved.has_shuffled_copy)
+    source = replace(source, **values, has_shuffled_copy=saved.has_shuffled_copy, partitions=())
+    return set_first_partition(source, index)
+
+
+def set_first_partition(source: SourceSettings, index: Index) -> SourceSettings:
+    """Describe a partitioned `index` by values that are the same during and after its build."""
+    if not index.list_partitions():
+        return source
+    is_partial = source.epoch_count is not None and source.epoch_count < 1
+    if is_partial:
+        index = index.get_finished_build(f"epoch_count={source.epoch_count} needs all of them")
+    partitions, first = (
+        index.list_partitions()[: None if is_partial else 1],
+        index.stored_partitions[0],
+    )
+    row_count = partitions[-1].stop
+    return replace(
+        source,
+        partitions=partitions,
+        row_count=row_count,
+        block_count=-(-first.block_count * row_count // first.row_count),
+        decoded_byte_count=first.decoded_byte_count * row_count // first.row_count,
+    )
 
 
 def select_indexes(pipeline: PipelineSettings, state: JobState) -> PipelineSettings:
@@ -41,6 +63,7 @@ def select_indexes(pipeline: PipelineSettings, state: JobState) -> PipelineSetti
                 f"{latest_index.location} lacks the index with fingerprint {assigned.fingerprint}, "
                 "which the checkpoint names; give this worker the same copy of it as rank 0"
             )
+        index.load_partitions(assigned.partitions)
         indexes[source.name] = index.exclude_rows(state.exclusions.get(source.name))
         sources.append(pin_source(index, source, assigned))
     job = replace(pipeline.job, sources=tuple(sources))

@@ -91,6 +91,8 @@ class ProbeQueue:
 
     def _try_answer(self, probe: _PendingProbe) -> ProbeReport | None:
         request, index = probe.request, self._indexes[probe.request.source]
+        row_ids = [*request.row_ids, *(row.row_id for row in request.failed_rows)]
+        index.load_rows(row_ids, are_numbers=request.has_row_numbers)
         load_rows = partial(load_probe_rows, request, index, self._lists_as_numpy)
         if index.has_high_latency and needs_read(request, index, self._lists_as_numpy):
             probe.rows = probe.rows or self._submit_read(load_rows)

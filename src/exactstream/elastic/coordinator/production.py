@@ -249,6 +249,7 @@ class Production:
         )
         planner.weight_queue = self.weight_queue
         planner.handle_segment()
+        self.auditor.follow_phase(planner.phase)
         return planner
 
     def _handle_segments(self) -> None:
@@ -268,6 +269,7 @@ class Production:
         for ownership in self.table.open.values():  # The log may now contradict its last report.
             self._planner.check_progress(ownership.progress)
         if has_phases:
+            self.auditor.follow_phase(log.get_phase(last_index).phase)
             self.send_phases()
         self._replica.release_items(self.window.released_item)
 

@@ -10,6 +10,7 @@ from xxhash import xxh3_64_intdigest
 
 from exactstream.errors import DataError
 from exactstream.formats.registry import JSON_FORMATS, TOKEN_FORMATS
+from exactstream.index.building.early_publication import Partitioning
 from exactstream.index.building.listing import DataFile
 from exactstream.index.building.scan import ScannedFile, ScanTask, iterate_task_results
 from exactstream.index.file_table import IndexedFile, ScanOptions
@@ -50,6 +51,7 @@ class BuildPlan(NamedTuple):
     previous_index: Location | None = None
     is_copy_certain: bool = False
     is_detached: bool = False
+    partitioning: Partitioning | None = None
     group_lengths: Sequence[int] = ()
 
 

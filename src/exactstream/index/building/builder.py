@@ -7,6 +7,8 @@ from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
 
+from msgspec import structs
+
 from exactstream.errors import CoordinationError, DataError, StorageError
 from exactstream.index.building import distributed
 from exactstream.index.building.build_check import BuildCheck
@@ -142,6 +144,7 @@ class RankBuilder:
         self._previous_files: PreviousFiles | None = None
         self._was_overtaken = False
         self._lookup_hash = 0
+        self._is_last = not self.plan.partitioning or self.plan.partitioning.is_last
 
     def run_build(self) -> None:
         """Return once the index is published."""
@@ -158,7 +161,9 @@ class RankBuilder:
         self._run_unless_published()
         if not distributed.is_root_current(store := self.index_store):
             self._wait_until(partial(distributed.is_root_current, store), [])
-        if self._was_overtaken:  # It has stored results after the leader's deletions.
+        if (
+            self._was_overtaken and self._is_last
+        ):  # It has stored results after the leader's deletions.
             self._delete_intermediate_objects()
 
     def _lead_build(self) -> None:
@@ -172,6 +177,8 @@ class RankBuilder:
                     self._delete_unused_sidecars()
             raise
         restore_tables(store)
+        if not self._is_last:  # Other ranks already work on the next partition.
+            return
         self._delete_intermediate_objects()
         with suppress(DataError):  # A damaged build may read any of them.
             delete_abandoned_objects(store, self.inputs.storage_options)
@@ -379,6 +386,8 @@ class RankBuilder:
         row_moves += list_assumed_moves(previous, table, row_moves)
         untracked_moves = [move for move in row_moves if not move.is_tracked]
         table.files = mark_edited_files(table.files, untracked_moves, previous)
+        if build and build.root.is_unfinished:  # As in one first build, no row has moved.
+            table.files = [structs.replace(file, is_edited=False) for file in table.files]
         table.moves = [*previous.moves, *moves, *row_moves]
         return apply_confirmation(table, self.plan.confirmation_key)
 

@@ -41,6 +41,7 @@ from exactstream.storage import StorageOptions, Store, open_object
 
 logger = logging.getLogger(__name__)
 
+_DUPLICATE_RATIO = 10
 _INDEX_BITS = 40  # Of a row's index in its file.
 _NEW_LOCATION_REMEDY = "restore all originals, or build into another location"
 
@@ -53,9 +54,7 @@ def add_deleted_files(
         return files
     paths = {*ignored_paths, *(file.path for file in files)}
     deleted_files = [
-        DataFile(file.path, file.size, "deleted", file.path, stored_version_key=file.version_key)
-        for file in build.table.files
-        if file.path not in paths
+        DataFile.from_deleted_file(f) for f in build.table.files if f.path not in paths
     ]
     return sorted(files + deleted_files, key=lambda file: file.path)
 
@@ -75,8 +74,9 @@ def keep_scan_options(
     )
     if requested != stored:
         raise ConfigurationError(
-            f"the detached index at {build.location} has files whose originals are deleted, so it "
-            f"cannot be copied with {requested}. Keep {stored}, {_NEW_LOCATION_REMEDY}"
+            f"the index at {build.location} is unfinished, or has files whose originals are "
+            f"deleted, so it cannot be copied with {requested}. Keep {stored}, "
+            f"{_NEW_LOCATION_REMEDY}"
         )
     return stored
 
@@ -101,7 +101,7 @@ def check_deleted_files(
                 problem = f"has the changed or unselected files {changed[:10]}"
                 remedy = "Delete those or move their new rows to new paths, and take down old rows"
             raise DataError(
-                f"a group of the detached index at {build.location} {problem}, and cannot be "
+                f"a group of the index at {build.location} {problem}, and cannot be "
                 f"copied again without the original {min(deleted_paths)!r}. {remedy}; or "
                 f"{_NEW_LOCATION_REMEDY}"
             )
@@ -133,7 +133,7 @@ def check_repeated_files(
     if origins and plan.confirmation_key != key:
         path = min(origins)
         raise DataError(
-            f"{path!r} repeats rows of {origins[path]!r}, which this detached index keeps without "
+            f"{path!r} repeats rows of {origins[path]!r}, which this index keeps without "
             f"its original. Leave {len(origins)} such file(s) out with exclude (--exclude): "
             f"{sorted(origins)[:10]}; {_NEW_LOCATION_REMEDY}. To have those rows twice, build with "
             f"confirm_deletions (--confirm-deletions={key})"
@@ -169,11 +169,14 @@ def _iterate_resharded_files(
             for pair in np.unique(numbers[mask] * len(ids) + partners[labels[mask]]).tolist():
                 partner_ids[ids[pair // len(ids)]].add(ids[pair % len(ids)])
     for file_id, partners_of_file in partner_ids.items():
-        file, paths = files[file_id], sorted(files[i].path for i in partners_of_file)
-        if file_id in deleted_ids and 2 * counts[file_id] > file.row_count:
+        # A file with far fewer matches than another has only ordinary duplicates.
+        min_count = max(counts[i] for i in partners_of_file) / _DUPLICATE_RATIO
+        paths = sorted(files[i].path for i in partners_of_file if counts[i] > min_count)
+        if (file := files[file_id]).file_id not in deleted_ids:
+            if 2 * counts[file_id] > previous.count_new_rows(file):
+                yield file.path, paths[0]
+        elif 2 * counts[file_id] > file.row_count:
             yield from ((path, file.path) for path in paths)
-        elif file_id not in deleted_ids and 2 * counts[file_id] > previous.count_new_rows(file):
-            yield file.path, paths[0]
 
 
 def check_dropped_files(

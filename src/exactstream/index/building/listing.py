@@ -14,7 +14,7 @@ from xxhash import xxh3_64_intdigest, xxh3_128
 from exactstream.errors import ConfigurationError, StorageError
 from exactstream.formats.base import NO_TABLE_ENTRY, ShardListing, TableEntry
 from exactstream.formats.registry import find_format_by_extension
-from exactstream.index.file_table import ScanOptions
+from exactstream.index.file_table import IndexedFile, ScanOptions
 from exactstream.index.selection import IgnoredFile, SelectionRequest, select_files
 from exactstream.index.selection.companions import look_up_companions
 from exactstream.storage import ObjectChangedError, ObjectVersion, Store, open_object
@@ -33,7 +33,7 @@ class DataFile(NamedTuple):
         source_path: The first path of the corpus that links to the same file.
         companion: The `.idx` file, if this is the `.bin` file of a Megatron dataset.
         shard_listing: What `index.json` states, if this is an MDS shard.
-        stored_version_key: Only for a deleted original of a detached index: its last version key.
+        stored_version_key: Only for a file that the index keeps without its original.
     """
 
     path: str
@@ -44,6 +44,10 @@ class DataFile(NamedTuple):
     shard_listing: ShardListing | None = None
     stored_version_key: int = 0
     table_entry: TableEntry = NO_TABLE_ENTRY
+
+    @classmethod
+    def from_deleted_file(cls, file: IndexedFile) -> DataFile:
+        return cls(file.path, file.size, "deleted", file.path, stored_version_key=file.version_key)
 
     @property
     def is_deleted(self) -> bool:

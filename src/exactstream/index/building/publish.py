@@ -17,6 +17,7 @@ from exactstream.formats.registry import TOKEN_FORMATS
 from exactstream.index import layout
 from exactstream.index.building.build_plan import BuildPlan, iterate_scanned_files
 from exactstream.index.building.distributed import check_published_key, create_conflict_error
+from exactstream.index.building.early_publication import Partitioning
 from exactstream.index.building.scan import ScannedFile, compute_key
 from exactstream.index.deletion.tombstone_list import add_tombstones
 from exactstream.index.file_table import FileTable, encode_file_table
@@ -77,7 +78,7 @@ def publish_index(
     root.decoded_byte_count = sum(summary.decoded_byte_count for summary in summaries)
     sidecar_sizes = {summary.sidecar_name: summary.sidecar_byte_count for summary in summaries}
     root.sidecar_byte_count = sum(sidecar_sizes.values())
-    root.blocks_per_segment = _choose_segment_length(root)
+    root.blocks_per_segment = _choose_segment_length(root, plan.partitioning)
     root.segments_per_page = -(-_MIN_BLOCKS_PER_PAGE // root.blocks_per_segment)
     # Padding of about 5% leaves few distinct page sizes, which keeps the root small.
     root.page_alignment = root.blocks_per_segment
@@ -85,6 +86,8 @@ def publish_index(
     copy_contents = [(summary.sidecar_name, summary.checksum) for summary in summaries if copy]
     inherited = [(file.file_id, file.inherited_values) for file in files if file.inherited_values]
     root.fingerprint = compute_key(root.blocks_per_segment, contents, copy_contents, *inherited)
+    if plan.partitioning:
+        plan.partitioning.add_partition(root)
 
     blocks_per_page = root.blocks_per_segment * root.segments_per_page
     _write_pages(_iterate_pages(objects, blocks_per_page), root, store)
@@ -134,13 +137,16 @@ def _append_publication(
             return
 
 
-def _choose_segment_length(root: layout.Root) -> int:
-    length, min_count = _PREFERRED_SEGMENT_BLOCKS, _MIN_SEGMENT_COUNT
+def _choose_segment_length(root: layout.Root, partitioning: Partitioning | None) -> int:
+    length, min_count, block_count = _PREFERRED_SEGMENT_BLOCKS, _MIN_SEGMENT_COUNT, root.block_count
+    if partitioning:
+        if partitioning.previous_root:
+            return partitioning.previous_root.blocks_per_segment
+        block_count = block_count * partitioning.final_file_count // root.file_count
     if root.copy:
         length = -(-_PREFERRED_COPY_SEGMENT_BYTES * root.block_count // root.stored_byte_count)
         min_count = _MIN_COPY_SEGMENT_COUNT
-    min_length = -(-root.block_count // MAX_SEGMENT_COUNT)
-    return max(min_length, min(length, root.block_count // min_count))
+    return max(-(-block_count // MAX_SEGMENT_COUNT), min(length, block_count // min_count))
 
 
 def _iterate_pages(

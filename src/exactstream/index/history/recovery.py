@@ -38,7 +38,8 @@ def encode_backup(root: layout.Root, table_data: bytes) -> bytes:
 
 def _encode_with_root_version(value: object, root: layout.Root) -> bytes:
     version = layout.LOG_VERSION if root.generation else layout.FORMAT_VERSION
-    version = layout.KEYED_VERSION if root.has_key_columns or root.is_detached else version
+    if root.has_key_columns or root.is_detached or root.partitions:
+        version = layout.KEYED_VERSION
     return layout.encode_object(value, version=version)
 
 

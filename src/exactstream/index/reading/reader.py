@@ -40,7 +40,7 @@ from exactstream.index.subsets import select_earlier_rows, select_subset
 from exactstream.order.ragged import expand_ranges
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import compute_offsets
-from exactstream.order.state import WHOLE_SUBSET, Exclusions
+from exactstream.order.state import WHOLE_SUBSET, Exclusions, Partition
 from exactstream.storage import Location, ObjectChangedError, StorageOptions, Store, open_store
 from exactstream.storage.urls import copy_credentials
 
@@ -126,7 +126,13 @@ class IndexSnapshot(NamedTuple):
             added_after=self.added_after,
         )
         index.list_url = self.list_url
-        return index.exclude_rows(self.exclusions)
+        return _follow_partitions(index).exclude_rows(self.exclusions)
+
+
+def _follow_partitions(index: Index) -> Index:
+    from exactstream.index.reading.growing import follow_partitions
+
+    return follow_partitions(index)
 
 
 def read_root(store: Store, data: bytes | None = None) -> layout.Root:
@@ -148,6 +154,7 @@ class Index:
         fingerprint: Identifies the files' paths, content and block boundaries, but no location.
         has_token_rows: Whether the files are Megatron files or flat token arrays.
         is_detached: Whether it has a copy, and its location's latest build needs no data files.
+        is_unfinished: Whether its build will publish further partitions. See `GrowingIndex`.
         copy_reader: The reader of the shuffled copy, if the index has one.
         root_byte_count: The approximate memory of an open index from which nothing is read.
         selection: The rows that a job's source may read. All others keep their row IDs.
@@ -167,6 +174,8 @@ class Index:
         self.stores = [index_store] if callable(data_store) else [index_store, data_store]
         self.list_url: str | None = None
         self.fingerprint, self.generation = root.fingerprint, root.generation
+        self.final_fingerprint, self.is_unfinished = root.final_fingerprint, root.is_unfinished
+        self.final_file_count, self.stored_partitions = root.final_file_count, root.partitions
         self.row_count = root.row_count
         self.has_token_rows = root.token_row_count > 0
         self.has_copies, self.is_detached = root.sidecar_byte_count > 0, root.is_detached
@@ -312,6 +321,8 @@ class Index:
         """
         if fingerprint == self.fingerprint:
             return self
+        if fingerprint == self.final_fingerprint:
+            return _follow_partitions(self)
         with self._replaced_indexes_lock:
             if fingerprint not in self._replaced_indexes:
                 name = layout.get_replaced_root_name(fingerprint)
@@ -320,7 +331,7 @@ class Index:
                 except FileNotFoundError:
                     return None
                 root = layout.decode_object(data, layout.Root, f"{self.location}/{name}")
-                self._replaced_indexes[fingerprint] = self._open_replaced_index(root)
+                self._replaced_indexes[fingerprint] = self.open_build(root)
             return self._replaced_indexes[fingerprint]
 
     def list_builds(self) -> list[Index]:
@@ -330,7 +341,39 @@ class Index:
         fingerprints = {self.fingerprint, *(match[1] for match in matches)}
         return list(filter(None, map(self.find_build, sorted(fingerprints))))
 
-    def _open_replaced_index(self, root: layout.Root) -> Index:
+    def list_partitions(self) -> tuple[Partition, ...]:
+        """Return the published partitions that have rows in `selection`, and the last one."""
+        if not (entries := self.stored_partitions):
+            return ()
+        stops = self.selection.rows.count_rows_before(np.array([e.row_count for e in entries], int))
+        partitions = (
+            Partition(stop, e.fingerprint, e is entries[-1] and not self.is_unfinished)
+            for stop, e in zip(stops.tolist(), entries, strict=True)
+        )
+        pairs = zip(partitions, [0, *stops], strict=False)
+        return tuple(p for p, start in pairs if p.stop > start or p.is_last)
+
+    def poll_partition(self, number: int) -> Partition | None:
+        """Return that entry of `list_partitions`, or None until it is read in the background."""
+        return next(iter(self.list_partitions()[number:]), None)
+
+    def load_partitions(self, partitions: Sequence[Partition]) -> None:
+        """Make the rows of a phase's `partitions` readable. Raises `DataError` if they differ."""
+        if self.list_partitions()[: len(partitions)] != tuple(partitions):
+            raise DataError(
+                f"{self.location} lacks the partitions that this job has read: {list(partitions)}"
+            )
+
+    def load_rows(self, row_ids: Sequence[int] | IntArray, *, are_numbers: bool = False) -> None:
+        """Make rows of a later partition readable. Numbers count the rows of `selection`."""
+
+    def get_finished_build(self, reason_to_wait: str = "") -> Index:
+        """Return the build with all partitions. Without a reason, raise if it is unpublished."""
+        return self
+
+    def open_build(self, root: layout.Root) -> Index:
+        """Return another build of this location, with the same stores and subset."""
+
         def find_data_store() -> Store:
             self.stores.append(recorded_store := self._open_data_store(root))
             return select_data_store(recorded_store, self.data_store, root, self.index_store)

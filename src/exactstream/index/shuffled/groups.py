@@ -86,7 +86,8 @@ def _divide_paths(
         [file.path for file in members.values() if file.path in path_set]
         for _, members in _list_previous_groups(previous)
     ]
-    min_length = _MIN_KEPT_GROUP_FILE_COUNT if path_set.difference(*groups) else 1
+    can_merge = path_set.difference(*groups) and not (previous and previous.root.is_unfinished)
+    min_length = _MIN_KEPT_GROUP_FILE_COUNT if can_merge else 1
     groups = [g for g in groups if len(g) >= min_length or not deleted_paths.isdisjoint(g)]
     return groups, list(path_set.difference(*groups))
 

@@ -147,6 +147,9 @@ def read_expected_rows(
                 "pass --checkpoint-location or --index"
             )
         insort(files, ObjectInfo(path, 0))
+    path_numbers = {path: number for number, path in enumerate(counts)}
+    if path_numbers.keys() == {file.name for file in files}:  # Partitions change their order.
+        files.sort(key=lambda file: path_numbers[file.name])
     byte_count = sum(file.size for file in files)
     first_row_ids = [0] * len(files)
     if settings.transform_takes_context:  # It receives the row ID, which needs a counting pass.

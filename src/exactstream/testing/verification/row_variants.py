@@ -9,6 +9,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from exactstream.checkpoint.corpora import find_file_table
 from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.names import get_file_table_name
@@ -173,15 +174,26 @@ def _store_selection(
 
 
 def read_indexed_files(
-    checkpoint_location: Location, options: StorageOptions | None, data: Mapping[str, DataFiles]
+    checkpoint_location: Location,
+    options: StorageOptions | None,
+    data: Mapping[str, DataFiles],
+    needs_all: bool,
 ) -> dict[str, dict[str, IndexedFile]]:
     """Return each file of the latest checkpoint, by source name and path.
 
+    Without `needs_all`, only for sources whose partitions change the order of their files.
     A source is omitted if only its index, which `data` must describe, has its inherited values.
     """
     indexed_files: dict[str, dict[str, IndexedFile]] = {}
     with closing(open_store(checkpoint_location, options)) as store:
-        for source in _read_latest_sources(store):
+        for source in (s for s in _read_latest_sources(store) if needs_all or s.partitions):
+            if source.partitions and not find_file_table(store, source.fingerprint):
+                if (files := data.get(source.name)) and not files.indexed_row_counts:
+                    raise ConfigurationError(
+                        f"source {source.name!r} has only run during its build, so only its index "
+                        "has the order of its files; pass its location as --index"
+                    )
+                continue
             table = _read_table(store, source.fingerprint)
             if table.value_hash and source.subset != WHOLE_SUBSET:
                 if (files := data.get(source.name)) and not files.inherited_values:

@@ -174,8 +174,9 @@ def _read_sources(
         )
     has_paths = any(excluded.paths for run in runs for excluded in run.exclusions.values())
     has_subsets = any(s.subset != WHOLE_SUBSET for run in runs for s in run.settings.sources)
-    if (has_paths or has_subsets) and (location := options.checkpoint_location) is not None:
-        indexed = read_indexed_files(location, options.storage_options, data)
+    if (location := options.checkpoint_location) is not None:
+        needs_all = has_paths or has_subsets
+        indexed = read_indexed_files(location, options.storage_options, data, needs_all)
         data = {
             name: files.add_indexed_files(indexed[name].values()) if name in indexed else files
             for name, files in data.items()
