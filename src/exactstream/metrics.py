@@ -7,7 +7,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Literal
 
-StallCause = Literal["store", "transform", "pipeline", "rank", "training"]
+StallCause = Literal["store", "transform", "pipeline", "rank", "training", "build"]
 SERVER_RANK = -1
 
 
@@ -17,7 +17,8 @@ class Stall:
 
     Attributes:
         cause: A read from the `store`; the `transform`; other work of the `pipeline`, such as
-            decoding or `collate`; another `rank`; or the `training` code between `next()` calls.
+            decoding or `collate`; another `rank`; the `training` code between `next()` calls; or
+            the unfinished `build` of the index at `subject`.
         seconds: How long the stall has lasted. Steps can still advance, with waits between them.
         subject: The object that is read, the row that is transformed, what the other rank fails to
             do, or the innermost stack frames of the training code.
@@ -46,6 +47,7 @@ class Stall:
         location, latency = f", at {self.subject}" if self.subject else "", self.read_seconds or 0
         description = {
             "store": f"the store: {rank} has been reading {self.subject} for {latency:.2f} s",
+            "build": f"the build of {self.subject}, whose next partition is not published",
             "transform": f"the transform of {rank}{location}",
             "pipeline": f"decoding, packing or collate of {rank}",
             "rank": f"{rank}, which {self.subject}",

@@ -28,6 +28,7 @@ from tests.support.early_builds import (
     write_corpus,
 )
 from tests.support.elastic_jobs import ElasticJob
+from tests.support.loader_jobs import wait_until
 
 JOB = {"global_batch_size": 8, "split_count": 4}
 # It is killed at its argv[2]-th write of an object whose name has argv[3].
@@ -85,6 +86,24 @@ def test_first_epoch_reads_the_partitions_in_turn(good_keys, caplog):
     for paths in (list_paths()[:3], list_paths()[:9]):
         expected = list_file_keys(paths, good_keys)
         assert set(first[: len(expected)]) == expected != set(second[: len(expected)])
+
+
+@pytest.mark.parametrize("is_elastic", [False, True])
+def test_waiting_job_names_the_build_as_the_cause_of_its_stall(good_keys, is_elastic):
+    def get_cause():
+        return (stall := loader.get_metrics().stall) and (stall.cause, stall.subject)
+
+    publish_partition("data", "index")
+    arguments = {"checkpoint_location": "job", "elastic": is_elastic, "transform": len} | JOB
+    with Loader("index", **arguments) as loader, ThreadPoolExecutor() as executor:
+        if is_elastic:
+            loader.join_group(group_id=0, rank=0, world_size=1, step=0)
+        row_count = executor.submit(sum, (len(batch.rows) for batch in loader))
+        try:
+            wait_until(lambda: get_cause() == ("build", str(Path("index").absolute())))
+        finally:
+            finish_build("data", "index")
+        assert row_count.result() == len(good_keys)
 
 
 def test_remote_job_follows_its_build(bucket, good_keys):

@@ -37,6 +37,7 @@ from exactstream.pipeline.scheduler import POLL_SECONDS, Scheduler
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.pipeline.step_queue import (
     REFILL_SHARE,
+    UNPUBLISHED_SECONDS,
     PipelineStatus,
     PrefetchedStep,
     ResumeBlocks,
@@ -176,7 +177,9 @@ class Pipeline:
 
     def find_blocking_read(self) -> tuple[float, str] | None:
         indexes = self.settings.indexes.values()
-        return find_blocking_read(store for index in indexes for store in index.stores)
+        builds = ((UNPUBLISHED_SECONDS, index.location) for index in indexes if index.is_awaited)
+        read = find_blocking_read(store for index in indexes for store in index.stores)
+        return read or next(builds, None)
 
     def stop(self) -> None:
         """Have the thread end and release its memory. A running transform call finishes first."""
@@ -301,9 +304,8 @@ class Pipeline:
         if task:
             processor.start_task(task, self.wake_thread)
         seconds = 0.0 if is_busy else max(0.0, scheduler.read_policy.next_time - now)
-        return (
-            min(seconds, POLL_SECONDS) if scheduler.sequencer.is_waiting_for_partition else seconds
-        )
+        is_polling = scheduler.sequencer.is_waiting_for_partition
+        return min(seconds, POLL_SECONDS) if is_polling else seconds
 
     def _advance_rounds(self, now: float) -> None:
         while self._released_step_count < self.consumed_step_count:

@@ -18,6 +18,7 @@ from exactstream.pipeline.refill_timer import RefillTimer
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.storage.wait_clock import MAX_TICK_SECONDS
 
+UNPUBLISHED_SECONDS = -1.0  # From `find_blocking_read`, with an index whose build is awaited.
 REQUIRED_STEP_COUNT = 2  # Built whatever the limits, so that no rank can block another.
 REFILL_SHARE = 1 / 5  # The pipeline is woken after this fraction of the queued steps is taken.
 _MAX_UNRELEASED_SHARE = 1 / 256  # The fraction of `prefetch_rows` consumed between two refills.

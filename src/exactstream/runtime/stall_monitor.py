@@ -9,6 +9,7 @@ from itertools import islice
 from typing import NamedTuple
 
 from exactstream.metrics import Stall, StallCause
+from exactstream.pipeline.step_queue import UNPUBLISHED_SECONDS
 from exactstream.runtime.activity_meter import get_thread_frame
 from exactstream.runtime.delivery import StepDelivery
 from exactstream.runtime.delivery_counters import DeliveryCounters
@@ -104,6 +105,8 @@ class StallMonitor:
         subject, read_seconds = "", None
         if cause == "store":
             read_seconds, subject = max(sample.read for sample in self._samples if sample.read)
+        elif cause == "build":
+            subject = min(sample.read for sample in self._samples if sample.read)[1]
         elif cause == "transform":
             rows = " or ".join(filter(None, (monitor.describe_calls() for monitor in monitors)))
             subject = self._last_rows = rows or self._last_rows
@@ -117,7 +120,8 @@ def sample_pipeline(
     if any(record.get_call() for monitor in monitors for record in monitor.table.records):
         return StallSample(time.monotonic(), "transform")
     read = find_blocking_read()
-    return StallSample(time.monotonic(), "store", read) if read else None
+    cause: StallCause = "build" if read and read[0] == UNPUBLISHED_SECONDS else "store"
+    return StallSample(time.monotonic(), cause, read) if read else None
 
 
 def sample_delivery(delivery: StepDelivery, monitors: Sequence[CallMonitor]) -> StallSample | None:

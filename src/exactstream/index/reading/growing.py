@@ -45,6 +45,10 @@ class GrowingIndex:
     def __getattr__(self, name: str) -> Any:
         return getattr(self._index, name)
 
+    @property
+    def is_awaited(self) -> bool:
+        return bool((future := self._wait) and not future.done())
+
     def __enter__(self) -> Self:
         return self
 

@@ -159,7 +159,10 @@ class Index:
         root_byte_count: The approximate memory of an open index from which nothing is read.
         selection: The rows that a job's source may read. All others keep their row IDs.
         list_url: Has the credentials for compiled lists, whose stored locations lack them.
+        is_awaited: Whether `poll_partition` waits for a publication.
     """
+
+    is_awaited = False
 
     def __init__(
         self,
