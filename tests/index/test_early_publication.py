@@ -242,7 +242,7 @@ def test_job_with_exclusions_or_consumed_rows_adds_no_unfinished_source():
         sources = {"old": Source("other", excluded_paths=paths)}
         read_steps(sources, 1, 1, checkpoint_location=location, **JOB)
         sources = {"old": Source("other"), "new": Source("index", allow_repeated_rows=bool(paths))}
-        with pytest.raises(ConfigurationError, match="Start it when that build has ended"):
+        with pytest.raises(ConfigurationError, match="Repeat this when that build has ended"):
             read_keys(sources, checkpoint_location=location)
 
 
@@ -280,13 +280,21 @@ def test_commands_follow_an_unfinished_build(capsys):
 
     location = ["--checkpoint-location", "job"]
     consume = ["consume", "index", "--global-batch-size=8", "--split-count=4", *location]
+    plan = ["plan", "index", "--global-batch-size=8", "--workers=1", "--json"]
     consume += ["--log-directory=logs"]
     with build_on_demand("data", Path("index").absolute()):
         run_command(*consume, "--stop-step=2", "--prefetch-rows=0")
         assert '"row_id"' in run_command("show", "index", *location, "--step=1", "--json").out
         verify = ["verify", "logs", "--data=data", *location]
         assert "--index" in run_command(*verify, exit_code=2).err
+        assert "of the partitions that it has reached" in run_command("status", "job").out
+        Path("ids").write_text("1\n")
+        for command in (plan, ["compile-exclusions", "index", "ids", "list"]):
+            assert "when that build has ended" in run_command(*command, exit_code=2).err
         run_command(*consume)
+    build_index("data", "whole", always_copy=True, process_count=1)
+    plans = [json.loads(run_command("plan", name, *plan[2:]).out) for name in ("index", "whole")]
+    assert plans[0]["steps_per_epoch"] == plans[1]["steps_per_epoch"]
     assert "PASS" in run_command(*verify, "--index=index").out
 
 

@@ -32,6 +32,11 @@ def test_refusal_lists_only_the_copies_of_excluded_rows(tmp_path):
     assert check_copies(20868, tmp_path, list(PROMPT_COLUMNS)[2])["refused_rows"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a unique context identifies a row")
+def test_other_questions_on_the_context_of_an_edited_file_are_accepted(tmp_path):
+    check_job(258, tmp_path, build_count=3, prompt_column="context")
+
+
 @pytest.mark.parametrize("column", PROMPT_COLUMNS)
 def test_chats_keep_subsets_exclusions_and_takedowns(column, tmp_path):
     assert check_job(1, tmp_path, build_count=3, prompt_column=column)["rows"]

@@ -23,6 +23,7 @@ class SourceDescription:
     subset: tuple[float, float]
     added_after: str | None
     filtered_row_count: int
+    has_later_partitions: bool  # `consumed_epochs` does not count their rows yet.
 
 
 @dataclass(frozen=True)
@@ -91,6 +92,7 @@ def _describe_settings(manifest: Manifest) -> SettingsDescription:
                 source.subset,
                 source.added_after or None,
                 state.filtered_row_counts.get(source.name, 0),
+                bool(source.partitions) and not source.partitions[-1].is_last,
             )
         )
     return SettingsDescription(
@@ -143,6 +145,7 @@ def _format_settings(settings: SettingsDescription) -> list[tuple[str, str]]:
             f"{source.consumed_epochs:.3f} of {source.epoch_count or 'endless'} epochs",
             f"weight {_format_schedule(source.weights)}",
         ]
+        parts[0] += " of the partitions that it has reached" * source.has_later_partitions
         parts += [f"subset {source.subset}"] * (source.subset != WHOLE_SUBSET)
         parts += [f"added after {source.added_after}"] * bool(source.added_after)
         parts += [f"{source.filtered_row_count:,} rows filtered"] * (source.filtered_row_count > 0)

@@ -36,6 +36,7 @@ _CAUSE_LABELS = {
     "pipeline": "Decoding, collate",
     "rank": "Missing rank",
     "training": "Training code",
+    "build": "Index build",
     SLOW_RANK_CAUSE: "Slow rank",
 }
 

@@ -3,11 +3,14 @@
 import math
 from statistics import fmean
 
+from msgspec.structs import replace
+
 from exactstream.estimation.request import PlanRequest
 from exactstream.estimation.store_limits import sample_blocks
 from exactstream.formats.token_blocks import load_token_layout
 from exactstream.index import Index
 from exactstream.index.layout import ROOT_NAME
+from exactstream.index.reading.growing import follow_partitions
 from exactstream.index.reading.reader import read_root
 from exactstream.index.shuffled.blocks import TABLE_BYTES_PER_ROW
 from exactstream.order.batch_sizes import apply_targets
@@ -62,6 +65,7 @@ def measure_sources(
     indexes: list[Index], request: PlanRequest
 ) -> tuple[list[SourceSizes], JobSettings]:
     """Return each source's sizes, with the share of its largest weight, and the job's settings."""
+    indexes = [follow_partitions(index).get_finished_build() for index in indexes]
     sources = request.create_sources([index.location for index in indexes])
     settings = tuple(
         describe_source(str(i), source, indexes[i]) for i, source in enumerate(sources)
@@ -70,6 +74,10 @@ def measure_sources(
     packing = PackingSettings(request.sequence_length, None) if request.sequence_length else None
     split_count = request.split_count or choose_split_count(
         request.max_batch_size, settings, packing
+    )
+    settings = tuple(  # Only the defaults depend on the first partition.
+        replace(source, partitions=(), row_count=index.selection.rows.row_count)
+        for source, index in zip(settings, indexes, strict=True)
     )
     job = JobSettings(
         settings,

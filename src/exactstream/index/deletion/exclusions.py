@@ -20,6 +20,7 @@ from exactstream.index.deletion.row_id_lists import (
 from exactstream.index.file_table import compute_file_offsets
 from exactstream.index.layout import ROOT_NAME, get_replaced_root_name
 from exactstream.index.optional_objects import allow_optional_objects
+from exactstream.index.reading.growing import follow_partitions
 from exactstream.index.reading.reader import Index, open_index
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import IntArray
@@ -62,6 +63,7 @@ def compile_excluded_row_ids(
             raise ConfigurationError(
                 f"{latest_index.location} has no index with fingerprint {fingerprint!r}"
             )
+        index = follow_partitions(index).get_finished_build()
     ids = sort_row_ids(row_ids)
     _check_row_id_range(ids, index)
     positions = index.row_map.find_stored_positions(ids) if index.row_map.is_shuffled else None

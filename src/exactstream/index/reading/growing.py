@@ -107,8 +107,8 @@ class GrowingIndex:
         self._load_latest_build()
         if self._index.is_unfinished:
             raise ConfigurationError(
-                f"{self._describe_build()}, but this job must compare all of them with its "
-                "exclusions, takedowns or consumed sources. Start it when that build has ended"
+                f"{self._describe_build()}, but exclusions, plans and comparisons with takedowns "
+                "or consumed sources need all of them. Repeat this when that build has ended"
             )
         return self._index
 
