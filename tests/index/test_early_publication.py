@@ -131,6 +131,13 @@ def test_repeated_call_keeps_the_build_and_a_changed_corpus_replaces_it(options)
     assert steps + read_steps("index", checkpoint_location="job", **JOB) == expected
 
 
+def test_later_build_without_the_option_keeps_the_copy():
+    fingerprint = finish_build("data", "index").fingerprint
+    assert finish_build("data", "index", publish_early=False).fingerprint == fingerprint
+    with pytest.raises(ConfigurationError, match="previous_index or prefer_in_place"):
+        finish_build("data", "other", previous_index="index")
+
+
 @pytest.mark.parametrize(
     ("count", "pattern", "rank"),
     [(2, "copies/", 0), (2, "-log/0", 0), (1, "exactstream-index", 0), (3, "scans/", 1)],

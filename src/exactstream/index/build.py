@@ -184,7 +184,7 @@ def build_index(
         detach: Whether to make a shuffled copy, read all of it back, and so allow the deletion of
             the data files. This and all later builds in `index_location` then keep deleted files.
         publish_early: Whether a first build publishes growing partitions of the files, on which a
-            job can start. It implies `always_copy`. Every later call finishes such a build.
+            job can start. They have a shuffled copy. Every later call finishes such a build.
         process_count: The number of scanning processes. The default is one per available core.
         max_temporary_bytes: The space in `TMPDIR` for the rows that await their shuffle, by default
             half of the free space. Rows that do not fit pass through `index_location`.
@@ -238,7 +238,6 @@ def build_index(
         files, ignored_files = list_data_files(data_store, request, paths)
         if rank == 0:
             _log_ignored_files(ignored_files)
-        always_copy = always_copy or publish_early
         options = choose_scan_options(
             files, block_bytes, always_copy, prefer_in_place, token_files, columns, key_columns, csv
         )
@@ -263,8 +262,10 @@ def build_index(
                 raise ConfigurationError("prefer_in_place=True is not possible in a detached index")
             files = add_deleted_files(local_build, files, [file.path for file in ignored_files])
             is_unfinished = bool(local_build and local_build.root.is_unfinished)
-            if previous_index is not None and (publish_early or is_unfinished):
-                raise ConfigurationError("a build with publish_early cannot have previous_index")
+            if (publish_early or is_unfinished) and (previous_index is not None or prefer_in_place):
+                raise ConfigurationError(
+                    "a build with publish_early cannot have previous_index or prefer_in_place"
+                )
             if local_build and (is_unfinished or any(file.is_deleted for file in files)):
                 options = keep_scan_options(options, local_build, block_bytes)
             partitioning = None
@@ -329,7 +330,7 @@ def build_index(
                 confirm_deletions or "",
                 log_state,
                 previous_index,
-                detach
+                bool(detach or partitioning)
                 or is_copy_certain(files, options, bool(kept_files), data_store, index_store),
                 detach,
                 partitioning,
@@ -402,7 +403,7 @@ def choose_scan_options(
     block_bytes = check_optional_count("block_bytes", block_bytes, _BLOCK_BYTES_LIMIT)
     columns = ReadOptions(columns).columns
     if prefer_in_place and (always_copy or columns):
-        other = "always_copy=True or publish_early=True" if always_copy else "columns"
+        other = "always_copy=True" if always_copy else "columns"
         raise ConfigurationError(f"set only one of prefer_in_place=True and {other}")
     decoded_size = sum(
         file.size * _TYPICAL_COMPRESSION_RATIOS.get(find_format_by_extension(file.path) or "", 1)
