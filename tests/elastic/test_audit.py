@@ -1,6 +1,7 @@
 """The checks of the transform while ownerships come and go."""
 
 import pytest
+from msgspec.structs import replace
 
 from exactstream.elastic.audit import GroupAuditor
 from exactstream.errors import TooManyBadRowsError, TransformError
@@ -151,3 +152,30 @@ def test_checkpoints_apply_the_limits_also_after_a_rewind():
     assert not auditor.is_idle
     with pytest.raises(TooManyBadRowsError, match="allows 25000"):
         auditor.check_checkpoint("web", 0, 90_000, 25_001)
+
+
+def test_new_worker_is_unverified_only_until_its_own_answer():
+    audit = Audit(10)
+    audit.auditor.handle_event(10, TransformNotice())
+    audit.answer_probes()
+    audit.auditor.check_timers(0)
+    audit.add_owners(20, 30)
+    audit.answer_probes(audit.take_events()[:1])
+    audit.auditor.check_timers(0)
+    assert [audit.auditor.can_fail_alone(worker_id) for worker_id in (1, 2, 3)] == [
+        False,
+        False,
+        True,
+    ]
+
+
+def test_new_worker_is_verified_if_the_launch_has_read_no_source_to_sample():
+    """After a takeover, a group can rewind from a checkpoint at the job's end."""
+    state = create_initial_state(JOB)
+    sources = tuple(replace(source, is_finished=True) for source in state.phase.sources)
+    auditor = GroupAuditor(JOB, replace(state, phase=replace(state.phase, sources=sources)), print)
+    auditor.checked_worker_ids.add(1)
+    auditor.add_owner(20, 2, "host")
+    auditor.handle_event(20, TransformNotice())
+    auditor.check_timers(0)
+    assert not auditor.has_unverified_owner

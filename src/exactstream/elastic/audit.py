@@ -164,7 +164,7 @@ class GroupAuditor(Auditor):
 
     def check_timers(self, now: float) -> None:
         self.router.check_timers(now)
-        if self._new_worker_ids and self.sampled_names:
+        if self._new_worker_ids and not self._unrequested_samples:
             self._record_passed_workers()
 
     def _record_passed_workers(self) -> None:
