@@ -32,6 +32,9 @@ but not logged, and its successor applied the request. A refusal is now a phase 
 **A second mistake** was to store the answer whenever the next timer came. A short run delivered and committed the step without one, and a
 rollback then knew nothing of the change. The planner now confirms no further round until the answer is stored, which prefetch hides.
 
+**A third** (seed 5603): once all active sources have ended, the next entry applies early. A change that preceded that entry would have applied
+instead, and so rewrote a past step on a replay. A change now follows it.
+
 Listings are not used, since a stale one would drop a recorded change.
 
 ## Open

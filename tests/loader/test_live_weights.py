@@ -227,6 +227,16 @@ def test_resume_logs_its_steps_after_a_refused_change(create_arguments):
     assert {batch.source_names.count("code") for batch in batches} == {4}
 
 
+def test_change_follows_an_entry_that_has_applied_early(create_arguments, indexes):
+    sources = {
+        "web": Source(indexes["web"], {0: 0, 1000: 1}, epoch_count=None),
+        "code": Source(indexes["code"]),
+    }
+    with Loader(**create_arguments(index_location=sources)) as loader:
+        assert any("web" in batch.source_names for batch in loader)
+        assert loader.set_weights({"web": 2}).result() == 1001
+
+
 def test_job_without_a_mixture_or_a_location_is_refused(create_arguments, indexes):
     with Loader(**create_arguments(index_location=indexes["web"])) as loader:
         assert "only in a mixture" in str(loader.set_weights({"default": 2}).exception())

@@ -246,7 +246,10 @@ class RulesV2:
         last_step = max([state.step, *(steps.stop for steps in state.omitted_steps)]) + item_count
         steps = range(state.step, last_step + 1)
         next_step = steps.start + bisect_right(steps, item_count, key=count_items)
-        first_step = max(next_step, min_step * (change.argument_keys is None))
+        # If later weights have applied early, an entry before theirs would have done so instead.
+        settings = merge_live_weights(self._arguments, phase.live_weights)
+        first_step = find_weight_step(settings, phase, next_step - 1) + 1
+        first_step = max(first_step, min_step * (change.argument_keys is None))
         if (step := change.step or first_step) < first_step:
             raise ConfigurationError(
                 f"step {step} is already planned; the first that can change is {first_step}"
