@@ -42,10 +42,13 @@ def measure_fast_steps(rows_per_worker: int, row_bytes: int, runner: Runner) -> 
     return measure_resumes(settings, {"launch": launch}, runner, 0)
 
 
-def measure_slow_worker(factor: float, runner: Runner) -> dict[str, dict]:
+def measure_slow_worker(
+    factor: float, process_count: int | None, runner: Runner
+) -> dict[str, dict]:
     """The transform takes a fifth of a step, and `factor` times that on rank 3."""
     seconds = 0.1 * 12 / 2048
-    launch = Launch(90, row_seconds=seconds, rank_overrides={3: {"row_seconds": factor * seconds}})
+    launch = Launch(60, row_seconds=seconds, rank_overrides={3: {"row_seconds": factor * seconds}})
+    launch.transform_options = {"process_count": process_count}
     return measure_resumes(JobSettings([(WEB, 1)]), {"resume": launch}, runner)
 
 
@@ -57,7 +60,8 @@ CASES = {
     "distant-small-sources": partial(measure_small_sources, range(90, 390, 25), False, 0.12),
     "fast-steps": partial(measure_fast_steps, 512, 2000),
     "fast-long-rows": partial(measure_fast_steps, 128, 6000),
-    **{f"slow-worker-{factor}": partial(measure_slow_worker, factor) for factor in (10, 20)},
+    **{f"slow-worker-{factor}": partial(measure_slow_worker, factor, 1) for factor in (8, 20)},
+    "slow-worker-with-cores": partial(measure_slow_worker, 20, None),
     # The transform takes half of a core at 32 workers.
     "shrink": partial(
         measure_resumes, JobSettings([(WEB, 1)]), {"resume": Launch(60, row_seconds=8 / 2048)}
