@@ -13,6 +13,7 @@ from benchmarks.harness.bad_rows import create_row_filter, create_table_filter, 
 from benchmarks.readers.common import BATCH_SIZE, SEED, split_columns
 from exactstream import Loader, TransformFactory
 
+pyarrow.array([])  # It imports pandas, if that is installed.
 _SCHEMA = pyarrow.schema({"uid": pyarrow.int64(), "text": pyarrow.string()})
 
 

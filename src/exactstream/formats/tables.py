@@ -107,7 +107,10 @@ def gather_rows(rows: list[Any], schema: Any, load_row: Callable[[Any], Any]) ->
     def take_rows(part: list[Any], chunk: TableChunk | None) -> Any:
         if chunk is None:
             return convert_rows(list(map(load_row, part)), schema)
-        return chunk.table.take(np.fromiter(map(attrgetter("index"), part), np.int64, len(part)))
+        start = (indices := list(map(attrgetter("index"), part)))[0]
+        if indices == list(range(start, start + len(indices))):
+            return chunk.table.slice(start, len(indices))
+        return chunk.table.take(np.array(indices))
 
     if chunks.count(chunks[0]) == len(chunks):
         return TableChunk(take_rows(rows, chunks[0]))
