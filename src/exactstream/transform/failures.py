@@ -8,6 +8,7 @@ import re
 import traceback
 from collections.abc import Collection, Iterable
 from enum import Enum
+from functools import lru_cache
 from itertools import islice
 from typing import NamedTuple
 
@@ -191,8 +192,12 @@ def _get_package(module_name: object) -> str:
 
 
 def _list_matching_bases(error: BaseException, names: Collection[str]) -> list[type]:
-    bases = type(error).__mro__
-    return [base for base in bases if f"{_get_package(base.__module__)}.{base.__name__}" in names]
+    return [base for base, name in _name_bases(type(error).__mro__) if name in names]
+
+
+@lru_cache(maxsize=64)
+def _name_bases(bases: tuple[type, ...]) -> list[tuple[type, str]]:
+    return [(base, f"{_get_package(base.__module__)}.{base.__name__}") for base in bases]
 
 
 def _get_origin_module(error: BaseException) -> str:
