@@ -15,7 +15,9 @@ from exactstream.order.events import (
     PlannerEvent,
 )
 
-_MAX_TASK_COUNT = 8  # Withheld tasks keep their blocks in memory.
+# Withheld tasks keep their blocks in memory. An ownership's tasks last 30 ms, and a verdict can
+# take 0.5 s on busy machines.
+_MAX_TASK_COUNT = 32
 
 T = TypeVar("T")
 T_contra = TypeVar("T_contra", contravariant=True)
