@@ -2,7 +2,7 @@
 
 import logging
 import statistics
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Collection
 from dataclasses import dataclass
 
@@ -17,6 +17,8 @@ _MAX_ROUND_SECONDS = 0.75
 _DELAY_HALF_LIFE_SECONDS = 10.0
 _MAX_SLOW_SPEED = 0.7  # Relative to the median of the owners' best speeds.
 _SPEED_SECONDS = 2.0  # The shortest time over which a speed is measured.
+# The workers' pools grow at different times, so a higher usual speed counts only after this.
+_GROWTH_SECONDS = 15.0
 _RECOVERY_SECONDS = 300.0  # After which a slow worker's capacity rises by one level.
 
 logger = logging.getLogger(__name__)
@@ -52,6 +54,7 @@ class Capacities:
         self._records: defaultdict[Worker, _Record] = defaultdict(_Record)
         self._marks: dict[int, _Mark] = {}  # By ownership number.
         self._sample_time = 0.0
+        self._usual_speeds: deque[tuple[float, float]] = deque()  # With their times.
 
     def get_capacity(self, worker: Worker) -> float:
         record = self._records.get(worker)
@@ -69,6 +72,7 @@ class Capacities:
         seconds, self._sample_time = min(now - self._sample_time, _MAX_ROUND_SECONDS), now
         self._measure_speeds(owned, now)
         self._age_records(seconds, now)
+        self._record_usual_speed(now)
         if not (is_awaited and owned):
             return []
         lowest = min((o.progress.phase_index, o.progress.ready_round) for o in owned)
@@ -99,6 +103,15 @@ class Capacities:
             record.speed = speed / worker.weight
             record.best_speed = max(record.best_speed, record.speed)
 
+    def _record_usual_speed(self, now: float) -> None:
+        history = self._usual_speeds
+        while history and history[0][0] < now - _GROWTH_SECONDS:
+            history.popleft()
+        if not history or now >= history[-1][0] + 1:
+            speeds = [record.best_speed for record in self._records.values() if record.best_speed]
+            if 2 * len(speeds) > len(self._records):
+                history.append((now, statistics.median_high(speeds)))
+
     def _age_records(self, seconds: float, now: float) -> None:
         for worker, record in list(self._records.items()):
             if record.delay_seconds:
@@ -123,7 +136,7 @@ class Capacities:
     def _lower_capacities(self, workers: list[Worker], now: float) -> list[Worker]:
         """If all owners are at their limits, a smaller share for one only overloads the others."""
         speeds = (record.best_speed for record in self._records.values() if record.best_speed)
-        usual_speed = statistics.median_high(speeds)
+        usual_speed = min([statistics.median_high(speeds), *(s for _, s in self._usual_speeds)])
         for record in self._records.values():
             if record.best_speed >= _MAX_SLOW_SPEED * usual_speed:
                 record.level = 0
