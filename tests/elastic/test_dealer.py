@@ -136,3 +136,14 @@ def test_equally_slow_workers_keep_their_splits():
     job = Job(64, 8)
     job.run(120, lambda _: int(job.now))
     assert job.grant_count == 8
+
+
+def test_a_worker_whose_pool_grows_late_keeps_its_splits():
+    job = Job(64, 8)
+
+    def get_round(worker):
+        growth_time = 14 if worker is job.workers[3] else 6
+        return int(2 * job.now + 2 * max(0, job.now - growth_time))
+
+    job.run(40, get_round)
+    assert job.grant_count == 8
