@@ -47,10 +47,22 @@ GPT-2, whose `loss_type` it does not recognize, although that label is no target
 
 ## The cost model on a GPU
 
-Not measured: no GPU was available. `benchmarks.accelerator`, `benchmarks.accelerator.cost_model` and the tests that need CUDA have not run on one.
-The two benchmarks have run on a CPU, at toy sizes and eagerly, which checks their answers and says nothing about times. The variable-length
-kernel and the compiled mode of `cost_model` have not run at all.
-
-The rule `attention_cost = 1 / (12 * hidden_size)` thus rests on a count of operations. With h as the hidden size, a layer takes 24 h² per token in its
+The rule `attention_cost = 1 / (12 * hidden_size)` came from a count of operations. With h as the hidden size, a layer takes 24 h² per token in its
 weights, and 2 h n² for the causal attention of n tokens. Attention kernels recompute scores in the backward pass and reach a lower share of the peak than
-matrix products, so the true value is probably larger. The benchmark therefore also times an assignment with twice that value.
+matrix products, so we expected a larger value, and also timed an assignment with twice that.
+
+One run of `benchmarks.accelerator.cost_model --widths 2048` on an H200 with torch 2.11 fitted 84 flat batches of about 9,400 tokens:
+
+| Mode | `pad_to_multiple_of` | Mean pass, ms | Constant, ms | Fitted cost × h | RMS error | Largest | RMS with tokens only | Busy share at 0, 1 / 12 h and 1 / 6 h |
+|---|---|---|---|---|---|---|---|---|
+| Eager | 1 | 30.9 | 2.2 | 1 / 6.1 | 1.2% | 2.9% | 3.6% | 0.970, 0.970, 0.989 |
+| Eager | 128 | 31.3 | 2.3 | 1 / 5.7 | 1.2% | 3.0% | 3.8% | 0.955, 0.974, 0.980 |
+| Compiled | 1 | 27.0 | 3.1 | 1 / 4.5 | 1.3% | 4.3% | 4.3% | 0.960, 0.956, 0.986 |
+| Compiled | 128 | 27.4 | 2.1 | 1 / 4.6 | 1.6% | 4.9% | 4.5% | 0.953, 0.958, 0.974 |
+
+The model's form holds, compiled too, and every assignment gave the same step losses. **The old rule was too low by a factor of 2 to 2.7**, and gained little over
+counting tokens. The manual now says `1 / (6 * hidden_size)`. Compilation speeds up everything but attention, which raises the value further. Padding to 128 gains nothing.
+Whole sequences reached 0.77. The reference job's 1 / 61,035 is thus too low for this GPU, by about 2.5 times for a hidden size of 4,096.
+
+That is three steps of one width, one sequence length and one kernel. `benchmarks.accelerator` and three CUDA tests (graph capture beside pinning, variable-length
+attention, copies of CUDA tensors) passed on the same machine. The CUDA branches of `test_huggingface_inputs.py` have not run.

@@ -216,7 +216,7 @@ class BalanceOptions:
         row_cost: Maps an entry of `batch.rows` to its size, such as its token count. The default
             is 1 for an unpacked row. With packing, it replaces the formula above. It runs in a
             background thread, must not modify the row, and must depend on nothing else.
-        attention_cost: For a transformer, about `1 / (12 * hidden_size)`.
+        attention_cost: For a transformer, about `1 / (6 * hidden_size)`.
         max_microbatch_tokens: Divides each batch into microbatches of at most this many tokens,
             equally many on all ranks. Without packing, it bounds the sum of `row_cost`.
 
@@ -224,7 +224,7 @@ class BalanceOptions:
         ConfigurationError: A value has the wrong type or is out of range.
 
     Example:
-        BalanceOptions(unit="fragment", attention_cost=1 / 49152, max_microbatch_tokens=16384)
+        BalanceOptions(unit="fragment", attention_cost=1 / 24576, max_microbatch_tokens=16384)
     """
 
     unit: Literal["row", "fragment"] | None = None
