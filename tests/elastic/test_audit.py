@@ -1,7 +1,8 @@
 """The checks of the transform while ownerships come and go."""
 
+from unittest.mock import patch
+
 import pytest
-from msgspec.structs import replace
 
 from exactstream.elastic.audit import GroupAuditor
 from exactstream.errors import TooManyBadRowsError, TransformError
@@ -171,9 +172,8 @@ def test_new_worker_is_unverified_only_until_its_own_answer():
 
 def test_new_worker_is_verified_if_the_launch_has_read_no_source_to_sample():
     """After a takeover, a group can rewind from a checkpoint at the job's end."""
-    state = create_initial_state(JOB)
-    sources = tuple(replace(source, is_finished=True) for source in state.phase.sources)
-    auditor = GroupAuditor(JOB, replace(state, phase=replace(state.phase, sources=sources)), print)
+    with patch("exactstream.coordination.auditor.list_required_sources", return_value=[]):
+        auditor = Audit().auditor
     auditor.checked_worker_ids.add(1)
     auditor.add_owner(20, 2, "host")
     auditor.handle_event(20, TransformNotice())
