@@ -115,6 +115,21 @@ def test_final_checkpoint_needs_no_owner(leader):
     assert leader.save_checkpoint(108, leader.log.end_item).entry.has_ended
 
 
+def test_earlier_checkpoint_that_needs_an_owner_does_not_block_the_final_one(leader):
+    leader.auditor.add_owner(1, 1, "host")
+    leader.auditor.handle_event(1, TransformNotice())
+    leader.send_reports(2)
+    (previous := leader.checkpoints).end()
+    leader.start_group(108, leader.record.run_number)
+    leader.auditor.add_owner(1, 1, "host")
+    leader.auditor.handle_event(1, TransformNotice())
+    leader.auditor.remove_owner(1)
+    leader.checkpoints.adopt_earlier(previous, range(108), None)
+    leader.send_reports(108, item_number=leader.log.end_item)
+    leader.checkpoints.advance(0)
+    assert {(o.key[0], bool(o.entry)) for _, o in leader.outcomes} == {(2, False), (108, True)}
+
+
 def test_each_group_stores_the_samples_of_a_new_function_before_its_steps(store, leader):
     leader.group_log.unsampled_names = ("default",)
     for _ in range(2):

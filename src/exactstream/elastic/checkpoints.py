@@ -227,10 +227,13 @@ class GroupCheckpoints(CheckpointQuorum):
                     if quorum._refuse_deviating(key):
                         continue
                     self._prepare_state(quorum, key, pending)
-                if not (self._state and self._audit_state(self._state)):
+                if self._state and self._audit_state(self._state):
+                    del quorum._pending[key]
+                    self._commit_state(quorum, key, self._state, pending.reports[0])
+                elif self._state and quorum._has_ended and not self._auditor.has_owners:
+                    quorum._refuse_checkpoint(key, END_REASON)  # Nobody could answer its probes.
+                else:
                     return
-                del quorum._pending[key]
-                self._commit_state(quorum, key, self._state, pending.reports[0])
             if quorum._pending:
                 return
 
