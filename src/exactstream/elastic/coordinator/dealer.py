@@ -84,8 +84,9 @@ class Dealer:
 
     def move_splits(self, worker: Worker, stop_item: int) -> None:
         """Have others supply the items of a departing worker from `stop_item` on."""
-        if any(not (w.hello.is_departing or w.is_closing) for w in self._list_usable_workers()):
-            for ownership in self._table.list_ownerships(worker):
+        ownerships, others = self._table.list_ownerships(worker), self._iterate_usable_workers()
+        if ownerships and any(not (w.hello.is_departing or w.is_closing) for w in others):
+            for ownership in ownerships:
                 self._table.limit_ownership(ownership, min(stop_item, self._log.head_item))
 
     def add_failure(self, ownership: Ownership, failure: OwnerFailure) -> None:
@@ -94,7 +95,7 @@ class Dealer:
         if failure.stop_item >= ownership.stop_bound:
             return
         self._failure_counts.update(split_ids)
-        has_other = any(other is not worker for other in self._list_usable_workers())
+        has_other = any(other is not worker for other in self._iterate_usable_workers())
         if has_other and all(self._failure_counts[split_id] < 2 for split_id in split_ids):
             host_name = worker.hello.host_name
             logger.warning("Splits move away from a worker on %s: %s", host_name, failure.error)
@@ -155,14 +156,14 @@ class Dealer:
             return []
         return list(self._table.deal_gaps(needed_item, capacities))
 
-    def _list_usable_workers(self) -> list[Worker]:
-        workers = (*self._members, *self.servers)
-        excluded = self._failed_workers | self._absent_workers
-        return [w for w in workers if w.is_connected and w not in excluded]
+    def _iterate_usable_workers(self) -> Iterator[Worker]:
+        workers = itertools.chain(self._members, self.servers)
+        failed, absent = self._failed_workers, self._absent_workers
+        return (w for w in workers if w.is_connected and w not in failed and w not in absent)
 
     def _list_capacities(self) -> dict[Worker, float]:
         """Return the workers that may get splits, in the order in which they do."""
-        usable = self._list_usable_workers()
+        usable = list(self._iterate_usable_workers())
         workers = [w for w in usable if not (w.hello.is_departing or w.is_closing)] or usable
         if len(workers) > self._log.split_count:  # Then the first of each machine get the splits.
             counts: defaultdict[str, Iterator[int]] = defaultdict(itertools.count)
