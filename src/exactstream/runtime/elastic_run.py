@@ -129,6 +129,7 @@ class ElasticRun(BaseRun):
         group, previous = GroupDelivery(request, self._context), self.group
         try:
             self.group = group
+            self.counters.training_start_time = None  # A slow join is no stall of the trainer.
             self._activity_meter.start_join()
             if previous and previous.stop_participant.is_stopping:
                 self.is_stop_requested = True
@@ -137,7 +138,6 @@ class ElasticRun(BaseRun):
             self.call_with_time(self._session.join_group, group.membership)
             group.wait_for_start()
             self._activity_meter.finish_join()
-            self.counters.training_start_time = None
             self.requested_checkpoint_id = None  # Its later coordinators continue this launch.
         except BaseException as error:
             if not group.error:
