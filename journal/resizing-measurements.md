@@ -1,5 +1,7 @@
 # Resizing in place: measurements
 
+[Join latency](join-latency.md) has later changes, and the causes of the waits and late wake-ups.
+
 ## Questions for many machines
 
 One machine holds a few hundred workers with a cheap transform, and they then share its cores. It cannot show these:
