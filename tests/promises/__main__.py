@@ -48,6 +48,7 @@ def create_parser():
         command.add_argument("--checkpoint-location", type=resolve_location, required=True)
         command.add_argument("--record-directory", type=resolve_path, required=True)
     job_names = records.JOB_NAMES + records.RELAYED_JOB_NAMES + records.BALANCED_JOB_NAMES
+    job_names += records.LIVE_JOB_NAMES
     for command in (worker, check):
         command.add_argument("--job", choices=job_names, required=True)
         command.add_argument("--corpus-location", type=resolve_location, required=True)
@@ -64,6 +65,7 @@ def create_parser():
     worker.add_argument("--shift-labels", type=int, default=0)
     worker.add_argument("--peer-proxy", action="store_true", help="allow faults of the exchange")
     worker.add_argument("--weights", type=float, nargs="+", default=[3, 2, 1])
+    worker.add_argument("--weight-changes", type=json.loads, default=(), help="[[step, weights]]")
     worker.add_argument("--state", type=json.loads, help="the argument of load_state_dict")
     worker.add_argument("--step-count", type=int, help="stop after this many steps")
     worker.add_argument("--step-seconds", type=float, default=0.02, help="the mean step time")

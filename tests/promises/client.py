@@ -97,12 +97,14 @@ def list_fault_paths(start, record_directory, suffix):
 def create_loader(start, arguments, **keywords):
     """Return a loader with random values of the options that must not change the rows."""
     job, timeout = start.job, arguments.timeout
-    sources = {
-        name: exactstream.Source(
-            f"{arguments.corpus_location}/{name}-index", weight, epoch_count=job.epoch_counts[name]
+    sources = {}
+    for name, weight in start.weights.items():
+        entries = {s: weights[name] for s, weights in arguments.weight_changes if name in weights}
+        sources[name] = exactstream.Source(
+            f"{arguments.corpus_location}/{name}-index",
+            {0: weight} | entries if entries else weight,
+            epoch_count=job.epoch_counts[name],
         )
-        for name, weight in start.weights.items()
-    }
     packing = exactstream.PackingOptions(
         corpus.SEQUENCE_LENGTH,
         corpus.SEPARATOR_TOKEN_ID,

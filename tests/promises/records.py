@@ -21,6 +21,7 @@ class Job(Struct, frozen=True):
     is_balanced: bool = False  # Each launch draws its `Balance`.
     batch_size_target: int | None = None  # That of an `ElasticBatchSize`.
     split_documents: bool = True
+    has_live_weights: bool = False
 
     @property
     def is_mixture(self):
@@ -52,6 +53,13 @@ def create_job(name, epoch_count):
         "elastic-packed-mixed": Job(
             mixture, is_packed=True, is_balanced=True, batch_size_target=20
         ),
+        "live-mixed": Job(mixture, has_live_weights=True),
+        "live-whole-mixed": Job(
+            repeating, True, is_balanced=True, split_documents=False, has_live_weights=True
+        ),
+        "live-elastic-packed-mixed": Job(
+            mixture, True, is_balanced=True, batch_size_target=20, has_live_weights=True
+        ),
     }[name]
 
 
@@ -62,6 +70,7 @@ JOB_NAMES = (
     "drop-last-retention",
     "mixed-state-dict",
 )
+LIVE_JOB_NAMES = ("live-mixed", "live-whole-mixed", "live-elastic-packed-mixed")
 RELAYED_JOB_NAMES = ("relayed-plain", "relayed-packed-mixed")
 BALANCED_JOB_NAMES = (
     *("balanced-plain", "balanced-drop-last", "balanced-packed", "balanced-packed-mixed"),

@@ -37,6 +37,12 @@ def alter_history(history, violation_name):
             next(reply for _, reply in history.list_calls("next") if reply.batch).batch = None
         case "partial_checkpoint":
             history.log.remove(call)
+        case "unsaved_model":
+            history.log.remove(
+                next(r for r in history.select(records.ModelSaved) if r.call_id == call.call_id)
+            )
+        case "weight_change":
+            history.log.append(records.WeightsChanged({"web": 2.0}, 9))
         case "outcome":
             reply.checkpoint, reply.error_type = None, "CheckpointError"
         case "bad_row_count":
@@ -60,7 +66,7 @@ def test_job_keeps_the_promises_and_altered_records_do_not(history):
     for violation_name in (
         *("gap", "step_equality", "duplicate", "batch_fields", "end_of_data", "partial_checkpoint"),
         *("outcome", "bad_row_count", "listing", "fence", "disagreement", "resume"),
-        *("unexpected_error", "survivor_exit"),
+        *("unexpected_error", "survivor_exit", "unsaved_model", "weight_change"),
     ):
         alter_history(altered := copy.deepcopy(history), violation_name)
         assert violation_name in find_violations(altered)

@@ -7,11 +7,13 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from tests.promises.records import LIVE_JOB_NAMES
 from tests.promises.resizing import checks, faults
 
 JOB_NAMES = (
     *("plain", "packed-mixed-repeating", "drop-last-retention"),
     *("balanced-packed-mixed", "balanced-whole-mixed", "elastic-plain", "elastic-packed-mixed"),
+    *LIVE_JOB_NAMES,
 )
 
 

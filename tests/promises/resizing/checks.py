@@ -224,6 +224,7 @@ def check_checkpoints(history, oracle):
     fixed_counts = {c.step: c.bad_row_count for c in history.reference_checkpoints}
     counts = {oracle.stops[step - 1]: count for step, count in fixed_counts.items()}
     committed = Counter()
+    saved_call_ids = {record.call_id for record in history.select(records.ModelSaved)}
     for checkpoint in list_checkpoints(history).values():
         group = history.groups.get(group_ids.get(checkpoint.run_number))
         cut = oracle.get_cut(tuple(checkpoint.metadata["model"]))
@@ -232,6 +233,8 @@ def check_checkpoints(history, oracle):
         if not group or {call.worker for call in calls} != set(group.workers):
             yield "partial_checkpoint", f"a member did not save {checkpoint}"
             continue
+        if {call.worker for call in calls if call.call_id in saved_call_ids} != set(group.workers):
+            yield "unsaved_model", f"a commit_after future of {checkpoint} has not finished"
         if (checkpoint.step, checkpoint.world_size) != (cut.step + 1, group.world_size):
             yield "checkpoint_fields", f"expected step {cut.step + 1} of {group}, got {checkpoint}"
         if checkpoint.bad_row_count != counts.setdefault(cut.stop, checkpoint.bad_row_count):
@@ -339,7 +342,19 @@ def check_errors(history, oracle):
             yield "survivor_exit", str(record)
 
 
+def check_weight_changes(history, oracle):
+    """The stored changes, which the reference has in its schedule, equal the clients' results."""
+    stored = [
+        change for audit in history.select(records.WeightsAudited) for change in audit.changes
+    ]
+    for result in history.select(records.WeightsChanged):
+        steps = [step for step, weights in stored if weights == result.weights]
+        if result.error_type != "CoordinationError" and steps != [result.step] * bool(result.step):
+            yield "weight_change", f"{result} is stored with the steps {steps}"
+
+
 CHECKS = (
+    check_weight_changes,
     check_steps,
     check_final_model,
     check_checkpoints,
@@ -369,6 +384,7 @@ def summarize_history(history):
         "started_group_count": len({call.group_id for call, _ in joins}),
         "batch_count": sum(map(len, history.collect_batches().values())),
         "checkpoint_count": len(list_checkpoints(history)),
+        "weight_change_count": sum(bool(r.step) for r in history.select(records.WeightsChanged)),
         "error_counts": errors,
         "violations": find_violations(history),
     }

@@ -1,18 +1,23 @@
 """Records one elastic job on this machine, while another thread injects faults."""
 
+import json
 import os
 import random
 import signal
 import socket
+import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 
 import psutil
 from msgspec.structs import replace
 
 import exactstream
+from exactstream.checkpoint.weight_requests import read_recorded_changes
+from exactstream.errors import ConfigurationError, CoordinationError
+from exactstream.storage import open_store
 from tests.faults.nodes import Node, create_network, run_script, signal_process_tree
 from tests.promises import client
 from tests.promises import records as static_records
@@ -41,6 +46,7 @@ class Faults:
     def __init__(self, trainer, store, worker_count, seed):
         self.trainer, self.store, self.worker_count = trainer, store, worker_count
         self.generator, self.counts = random.Random(seed), Counter()
+        self.weight_threads = []
 
     def inject_faults(self, names, seconds):
         """Inject `names`, each after some steps, and then random ones, often during a recovery."""
@@ -55,6 +61,8 @@ class Faults:
                 random_names = random_names or generator.sample(all_names, len(all_names))
                 name = (names or random_names).pop(0)
                 if self._list_targets() and not trainer.is_finished:
+                    if trainer.arguments.start.job.has_live_weights and generator.random() < 0.6:
+                        self._start_weight_change()
                     record = records.FaultInjected(name, 1e18, [])
                     self._victims = record.workers
                     trainer.add_record(record)
@@ -217,6 +225,26 @@ class Faults:
             self._train_rival_group(self.trainer.select_members(members), 3)
         run_script(";".join(f"{prefix} delete {address} dev eth0" for address in others))
 
+    def _start_weight_change(self):
+        """Return before, during or after the coordinator's answer. No two requests are equal."""
+        trainer, generator = self.trainer, self.generator
+        names = generator.sample(list(trainer.arguments.start.weights), generator.randint(1, 2))
+        weights = {name: generator.uniform(0.5, 4) for name in names}
+        last_step = max(model.step for model in list(trainer.models.values()))
+        step = generator.choice([None, None, last_step + generator.randint(1, 150)])
+
+        def set_weights():
+            try:
+                location = trainer.arguments.checkpoint_location
+                result = [exactstream.set_weights(location, weights, step=step, timeout_seconds=30)]
+            except (ConfigurationError, CoordinationError) as error:
+                result = [None, type(error).__name__]
+            trainer.add_record(records.WeightsChanged(weights, *result))
+
+        self.weight_threads.append(thread := threading.Thread(target=set_weights))
+        thread.start()
+        time.sleep(generator.uniform(0, 1.3))
+
     def _restore_node(self, node, seconds):
         nodes = self.trainer.nodes
         nodes.remove(node)
@@ -310,7 +338,7 @@ def create_nodes(store, environment):
     return [Node(10 + index) for index in range(MACHINE_COUNT)]
 
 
-def record_reference(job_name, arguments, directory):
+def record_reference(job_name, arguments, directory, weight_changes):
     """One static worker without faults delivers the items that every group must deliver."""
     options = NO_FAULT_OPTIONS | {
         "job": job_name,
@@ -319,6 +347,7 @@ def record_reference(job_name, arguments, directory):
         "checkpoint_location": directory / "reference-checkpoints",
         "step_seconds": 0,
         "reference": [],
+        "weight_changes": json.dumps(weight_changes),
     }
     start_workers("reference", 1, directory / "reference", options).wait_for_exit()
 
@@ -357,7 +386,8 @@ def record_job(
         )
         nodes = create_nodes(store, environment) if has_nodes else []
         client.create_corpus(arguments.corpus_location)
-        record_reference(job_name, arguments, directory)
+        if job.has_live_weights:  # The default prefetch can plan most of this short job.
+            arguments.prefetch_rows = generator.choice([30, 200])
         trainer = Trainer(directory, arguments, environment, nodes, seed)
         faults = Faults(trainer, store, worker_count, seed)
         stack.callback(lambda: [worker.kill() for worker in trainer.workers])
@@ -373,4 +403,10 @@ def record_job(
         trainer.add_record(
             client.audit_location(arguments.checkpoint_location, directory / "audit")
         )
+        for thread in faults.weight_threads:
+            thread.join()
+        with closing(open_store(arguments.checkpoint_location)) as location:
+            changes = [(c.step, c.weights) for c in read_recorded_changes(location, 0)]
+        trainer.add_record(records.WeightsAudited(changes))
+        record_reference(job_name, arguments, directory, changes)
     return faults.counts

@@ -20,6 +20,7 @@ class WorkerArguments(Struct):
     timeout: float = 20
     prefetch_rows: int | None = None
     reference: bool = False
+    weight_changes: tuple = ()
 
 
 class Request(Struct):
@@ -48,6 +49,26 @@ class Reply(Record):
     position: Any = None
     checkpoint: records.SavedCheckpoint | None = None
     run_number: int = 0
+
+
+class ModelSaved(Record):
+    """The `commit_after` future of this `save` call is about to succeed, or the call has none."""
+
+    call_id: int
+
+
+class WeightsChanged(Record):
+    """The result of `set_weights`. `step` is None after an error."""
+
+    weights: dict[str, float]
+    step: int | None
+    error_type: str | None = None
+
+
+class WeightsAudited(Record):
+    """The steps and weights that the checkpoint location holds at the end, in request order."""
+
+    changes: list[tuple[int, dict[str, float]]]
 
 
 class GroupFormed(Record):
@@ -89,6 +110,9 @@ class JobFinished(Record):
 AnyRecord = (
     Call
     | Reply
+    | ModelSaved
+    | WeightsChanged
+    | WeightsAudited
     | GroupFormed
     | FaultInjected
     | WorkerStarted

@@ -98,7 +98,10 @@ class Worker:
     def _read_replies(self):
         with suppress(BrokenPipeError), self.process:
             for line in (line for line in self.process.stdout if line.endswith(b"\n")):
-                reply = msgspec.json.decode(line, type=records.Reply)
+                reply = msgspec.json.decode(line, type=records.Reply | records.ModelSaved)
+                if isinstance(reply, records.ModelSaved):
+                    self.trainer.add_record(reply)
+                    continue
                 is_blocking = reply.call_id == self._blocking_call.call_id
                 if is_blocking and reply.error_type not in RECOVERABLE_ERROR_TYPES:
                     self.silent_until = float("inf")

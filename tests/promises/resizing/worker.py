@@ -17,7 +17,7 @@ from pathlib import Path
 import msgspec
 
 from tests.promises import client, records
-from tests.promises.resizing.records import Reply, Request, WorkerArguments
+from tests.promises.resizing.records import ModelSaved, Reply, Request, WorkerArguments
 
 
 class Interruption(BaseException):
@@ -31,8 +31,11 @@ class Worker:
         self.is_interruptible = False
 
     def send_reply(self, request, error=None, **fields):
-        reply = Reply(request.call_id, error and type(error).__name__, str(error or ""), **fields)
-        self.output.write(msgspec.json.encode(reply) + b"\n")
+        error_type = error and type(error).__name__
+        self.send_record(Reply(request.call_id, error_type, str(error or ""), **fields))
+
+    def send_record(self, record):
+        self.output.write(msgspec.json.encode(record) + b"\n")
         self.output.flush()
 
     def interrupt_wait(self, *_):
@@ -78,10 +81,16 @@ class Worker:
             checkpoint = client.convert_result(saved or None, records.SavedCheckpoint | None)
             self.send_reply(request, future.exception(), checkpoint=checkpoint)
 
+        def finish_model_save():
+            self.send_record(ModelSaved(request.call_id))
+            model_save.set_result(None)
+
         model_save, seconds = Future(), 1.5 * (request.call_id % 7 == 0)  # Some span a change.
-        (timer := threading.Timer(seconds, model_save.set_result, [None])).daemon = True
-        timer.start()
-        commit_after = model_save if request.call_id % 3 else None
+        if commit_after := model_save if request.call_id % 3 else None:
+            (timer := threading.Timer(seconds, finish_model_save)).daemon = True
+            timer.start()
+        else:
+            finish_model_save()
         self.loader.save_checkpoint(
             request.keywords, after_batch=self.batch, commit_after=commit_after
         ).add_done_callback(send_outcome)
