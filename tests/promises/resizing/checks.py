@@ -196,8 +196,8 @@ def check_final_model(history, oracle):
     tally, step = row_checks.DeliveryTally(history.job), 0
     for key in reversed(keys):
         ranks = [b for m, b in batches[key].items() if b and m % history.start.replica_count == 0]
-        for skipped in oracle.get_skipped_steps(key[0]) & set(
-            range(step, oracle.get_cut(key).step)
+        for skipped in sorted(
+            oracle.get_skipped_steps(key[0]) & set(range(step, oracle.get_cut(key).step))
         ):
             yield from tally.add_step([history.reference[skipped]], 24, True)
         yield from tally.add_step(ranks, 24, False)

@@ -41,12 +41,13 @@ MACHINE_COUNT = 4
 
 
 class Faults:
-    """Each public method but the first injects a fault, and returns once that has ended."""
+    """Each public method but the first two injects a fault, and returns once that has ended."""
 
     def __init__(self, trainer, store, worker_count, seed):
         self.trainer, self.store, self.worker_count = trainer, store, worker_count
         self.generator, self.counts = random.Random(seed), Counter()
-        self.weight_threads = []
+        self.changes_weights = trainer.arguments.start.job.has_live_weights
+        self._weight_threads = []
 
     def inject_faults(self, names, seconds):
         """Inject `names`, each after some steps, and then random ones, often during a recovery."""
@@ -61,7 +62,7 @@ class Faults:
                 random_names = random_names or generator.sample(all_names, len(all_names))
                 name = (names or random_names).pop(0)
                 if self._list_targets() and not trainer.is_finished:
-                    if trainer.arguments.start.job.has_live_weights and generator.random() < 0.6:
+                    if self.changes_weights and generator.random() < 0.6:
                         self._start_weight_change()
                     record = records.FaultInjected(name, 1e18, [])
                     self._victims = record.workers
@@ -74,6 +75,10 @@ class Faults:
                 trainer.add_workers(count * (not trainer.is_finished))
         finally:
             trainer.step_seconds = 0
+
+    def wait_for_weight_changes(self):
+        for thread in self._weight_threads:
+            thread.join()
 
     def kill_worker(self, worker):
         self._kill_workers([worker])
@@ -166,10 +171,11 @@ class Faults:
         job, old_workers = trainer.arguments.start.job, trainer.list_workers()
         if job.retained_checkpoint_count or not (saved := exactstream.list_checkpoints(location)):
             return
+        self.wait_for_weight_changes()
+        self.changes_weights = False  # A later change could give abandoned steps other rows.
         target, start_time = saved[-2:][0], time.time()
-        can_skip = (
-            not (job.batch_size_target or target.skipped_steps) and saved[-1].step > target.step + 3
-        )
+        keeps_steps = not (job.batch_size_target or job.has_live_weights or target.skipped_steps)
+        can_skip = keeps_steps and saved[-1].step > target.step + 3
         steps = range(target.step + 1, target.step + 3) if can_skip else None
         exactstream.roll_back_to_checkpoint(location, target.checkpoint_id, skip_steps=steps)
         trainer.add_record(
@@ -241,7 +247,7 @@ class Faults:
                 result = [None, type(error).__name__]
             trainer.add_record(records.WeightsChanged(weights, *result))
 
-        self.weight_threads.append(thread := threading.Thread(target=set_weights))
+        self._weight_threads.append(thread := threading.Thread(target=set_weights))
         thread.start()
         time.sleep(generator.uniform(0, 1.3))
 
@@ -403,8 +409,7 @@ def record_job(
         trainer.add_record(
             client.audit_location(arguments.checkpoint_location, directory / "audit")
         )
-        for thread in faults.weight_threads:
-            thread.join()
+        faults.wait_for_weight_changes()
         with closing(open_store(arguments.checkpoint_location)) as location:
             changes = [(c.step, c.weights) for c in read_recorded_changes(location, 0)]
         trainer.add_record(records.WeightsAudited(changes))
