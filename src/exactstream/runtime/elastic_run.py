@@ -42,6 +42,7 @@ _FETCHED_SHARE = 1 / 8  # Of `max_bytes`, for the batches that the consumer has 
 _MONITOR_SECONDS = 1.0
 _ERROR_LEAVE_SECONDS = 0.5  # The timeout for the dismissal of a worker that has failed.
 _SESSION_CLOSE_SECONDS = 5.0
+_STANDBY_DELAY_SECONDS = 5.0
 
 
 class ElasticRun(BaseRun):
@@ -118,8 +119,12 @@ class ElasticRun(BaseRun):
     def create_group_log(self) -> GroupLog:
         settings = replace(self._settings, requested_checkpoint_id=self.requested_checkpoint_id)
         writer_id = self._launch.create_writer_id()
-        is_standby = self.group and self.group.membership.start
-        timing = TakedownTiming.OMITTED if is_standby else TakedownTiming.IMMEDIATE
+        timing = TakedownTiming.IMMEDIATE
+        if (group := self.group) and group.membership.start:
+            timing, deadline = TakedownTiming.OMITTED, time.monotonic() + _STANDBY_DELAY_SECONDS
+            # A standby's requests would compete with the reads of the group's first step.
+            while group is self.group and not group.taken_count and time.monotonic() < deadline:
+                time.sleep(WAIT_SLICE_SECONDS)
         log_settings = create_run_log_settings(self._resources, settings, writer_id, timing)
         return GroupLog(self._store, log_settings)
 
