@@ -26,8 +26,8 @@ from exactstream.threads import DaemonThreadPool
 
 T = TypeVar("T")
 
-_MIN_ROW_BYTES = 256 << 10  # Only such a row costs a request at a resume.
-_MIN_TOKEN_COUNT = 128 << 10
+_MIN_ROW_BYTES = 1 << 20  # A lookup waits behind the first reads, which can take seconds.
+_MIN_TOKEN_COUNT = 200_000
 _MIN_TRANSFORM_SECONDS = 0.3  # A cheaper transform is about as fast as a read.
 _RETRY_SECONDS = 2.0  # During an outage, the row is transformed instead.
 _DELETION_SECONDS = 60.0
