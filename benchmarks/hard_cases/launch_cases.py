@@ -110,12 +110,12 @@ CASES = {
     "packed-resume": measure_packed_resumes,
     "fewer-splits": measure_split_counts,
     "long-history": measure_long_history,
-    "checkpoint-every-step": partial(
-        measure_resumes,
-        JobSettings([(WEB, 1)], 256),
-        {
-            f"{ms} ms": Launch(8000 // max(ms, 10), 4, 1, ms / 1000, checkpoint_interval=1)
-            for ms in (50, 10, 5)
-        },
-    ),
+    **{
+        f"checkpoint-every-{ms}ms": partial(
+            measure_resumes,
+            JobSettings([(WEB, 1)], 256),
+            {"resume": Launch(1100, 4, step_seconds=ms / 1000, checkpoint_interval=1)},
+        )
+        for ms in (10, 5)
+    },
 }
