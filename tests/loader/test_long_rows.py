@@ -8,11 +8,18 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from exactstream import Loader, LoaderOptions, PackingOptions, TransformOptions, remove_copies
+from exactstream import (
+    Loader,
+    LoaderOptions,
+    PackingOptions,
+    Source,
+    TransformOptions,
+    remove_copies,
+)
 from exactstream.checkpoint.long_rows import delete_delivered_rows
 from exactstream.pipeline import long_rows
 from exactstream.storage import open_store
-from tests.support.loader_jobs import create_corpus
+from tests.support.loader_jobs import create_corpus, wait_until
 
 ROW_COUNT, ROW_LENGTH, SPLIT_COUNT = 9, 1000, 4
 
@@ -24,6 +31,7 @@ class Job:
         self.index_location = create_corpus(directory, ROW_COUNT)
         self.location = directory / "checkpoints"
         self.first_token, self.has_fields, self.row_ids = 0, False, []
+        self.packing = PackingOptions(10, None)
 
     def tokenize_row(self, row):
         self.row_ids.append(row["id"])
@@ -42,10 +50,10 @@ class Job:
             global_batch_size=SPLIT_COUNT,
             split_count=SPLIT_COUNT,
             transform=self.tokenize_row,
-            packing=PackingOptions(10, None),
             options=options,
             elastic=elastic,
-            **{"checkpoint_location": self.location, "prefetch_rows": 0} | arguments,
+            **{"checkpoint_location": self.location, "prefetch_rows": 0, "packing": self.packing}
+            | arguments,
         ) as loader:
             if elastic:
                 step = loader.resumed_checkpoint.step if loader.resumed_checkpoint else 0
@@ -118,4 +126,26 @@ def test_only_delivered_rows_are_deleted_until_a_takedown(job):
     assert len(job.list_objects()) == SPLIT_COUNT
     assert set(first_objects).isdisjoint(job.list_objects())
     remove_copies(job.index_location, row_ids=[0], checkpoint_locations=[job.location])
+    assert not job.list_objects()
+
+
+def test_run_with_the_exclusions_deletes_tokens_that_were_saved_after_the_takedown(job):
+    row_id = job.run_steps(10)[0][0][0] // ROW_LENGTH
+    late_uploads = {path: path.read_bytes() for path in job.list_objects()}
+    remove_copies(job.index_location, row_ids=[row_id], checkpoint_locations=[job.location])
+    for path, data in late_uploads.items():
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(data)
+    source = Source(job.index_location, excluded_row_ids=[row_id])
+    arguments = {"global_batch_size": SPLIT_COUNT, "packing": job.packing}
+    with Loader(source, transform=job.tokenize_row, checkpoint_location=job.location, **arguments):
+        wait_until(lambda: not job.list_objects())
+
+
+def test_rows_with_payloads_are_not_saved(job):
+    job.packing = PackingOptions(
+        ROW_LENGTH, None, split_documents=False, overlong_rows="reject", payload_fields=["pixels"]
+    )
+    job.tokenize_row = lambda row: {"input_ids": [row["id"]] * 600, "pixels": np.ones((2, 2))}
+    assert len(job.run_steps(3)) == ROW_COUNT
     assert not job.list_objects()

@@ -48,12 +48,17 @@ def read_checkpoint_objects(
     return manifest, summary
 
 
+def _list_selections(settings: JobSettings) -> set[tuple[str, str]]:
+    return {(source.name, source.exclusion_key) for source in settings.sources if source.is_used}
+
+
 class ResumeReader:
     """The public attributes describe the last point that it has returned.
 
     Attributes:
         changes: The checkpoint's changes of settings, followed by that of this run.
         has_exclusions_for_replaced_build: Whether there are such ones that no record has yet.
+        has_removed_rows: Whether the run may omit rows that the earlier runs could deliver.
         first_unused_start: The first start of the same loader's earlier runs without a commit.
     """
 
@@ -67,7 +72,7 @@ class ResumeReader:
     ) -> None:
         self.changes: list[SettingsChange] = []
         self.exclusions: JobExclusions = {}
-        self.has_exclusions_for_replaced_build = False
+        self.has_exclusions_for_replaced_build = self.has_removed_rows = False
         self.takedown_objects: UnwrittenObjects = {}
         self.resumption: Resumption | None = None
         self.first_unused_start: StartRecord | None = None
@@ -80,7 +85,7 @@ class ResumeReader:
 
     def read_initial_point(self, last: LogRecord | None) -> ResumePoint:
         """Return the point before step 0, as of the record `last`."""
-        self.resumption = None
+        self.resumption, self.has_removed_rows = None, last is not None
         recorded = read_exclusions(self._store, self._find_exclusion_record(last))
         settings, self.exclusions = extend_exclusions(
             self._store, self._settings, recorded, self._corpora
@@ -113,6 +118,7 @@ class ResumeReader:
             and not self.exclusions[source.name].has_same_rows(recorded.get(source.name))
             for pinned, source in zip(settings.sources, self._settings.sources, strict=True)
         )
+        self.has_removed_rows = not _list_selections(saved) <= _list_selections(settings)
         self.changes = manifest.settings_changes
         if settings != saved:
             self.changes = [*self.changes, create_settings_change(store, entry, manifest, settings)]

@@ -22,6 +22,7 @@ from exactstream.checkpoint.log import (
     run_requests,
 )
 from exactstream.checkpoint.logged_resume import RequestedStep, advance_point
+from exactstream.checkpoint.long_rows import list_long_rows
 from exactstream.checkpoint.names import get_record_name
 from exactstream.checkpoint.record_writer import create_location_error, create_superseded_error
 from exactstream.checkpoint.records import (
@@ -107,7 +108,10 @@ class LogUser:
         return point._replace(weight_requests=tuple(requests)) if requests else point
 
     def delete_row_caches(self) -> None:
+        """A run that lacked a takedown's exclusions may have saved those rows' tokens after it."""
         delete_row_caches(self.store)
+        if self._run.corpora and self._run.settings.packing and self._reader.has_removed_rows:
+            self.store.delete_objects(list_long_rows(self.store))
 
     @property
     def _next_number(self) -> int:

@@ -183,8 +183,8 @@ class RowProcessor:
             self, send_event, () if has_context else recurring
         )
         self.long_rows = None
-        packs_only_tokens = settings.packing and not settings.packing.payload_fields
-        if pool and packs_only_tokens and pipeline.checkpoint_location:
+        splits_rows = settings.packing and settings.packing.overlong_rows == "split"  # No payloads.
+        if pool and splits_rows and pipeline.checkpoint_location:
             from exactstream.pipeline.long_rows import LongRows  # Only this needs checkpoints.
 
             self.long_rows = LongRows(pipeline, scheduler.sequencer)
