@@ -68,6 +68,7 @@ def test_takedown_refuses_the_resume_of_a_large_mixture(arguments, fault_proxy, 
 
 def test_machines_share_only_a_bundle_that_is_newer_than_their_start(bucket, monkeypatch):
     monkeypatch.setattr(root_bundle, "_TIMEOUT_SECONDS", 120)
+    monkeypatch.setattr(root_bundle, "_MAX_AGE_SECONDS", 1000)
     store, objects, reads = open_store(bucket.url), [(f"{bucket.url}/index", "root")], []
 
     def read_originals():
@@ -84,10 +85,13 @@ def test_machines_share_only_a_bundle_that_is_newer_than_their_start(bucket, mon
 def test_bundle_is_replaced_after_its_writer_has_died(bucket, monkeypatch):
     monkeypatch.setattr(root_bundle, "_TIMEOUT_SECONDS", 0.1)
     store, objects = open_store(bucket.url), [(f"{bucket.url}/index", "root")]
-    dead, survivor, late = (RootBundle(store, objects) for _ in range(3))
+    monkeypatch.setattr(root_bundle, "_MAX_AGE_SECONDS", 1000)
+    dead, survivor, late, later = (RootBundle(store, objects) for _ in range(4))
     with pytest.raises(SystemExit):
         dead.read_objects(sys.exit)
     assert survivor.read_objects(lambda: [b"root"]) == [b"root"]
     wait_until(lambda: len(store.list_objects()) == 2)  # The claim, and the bundle.
     late._timeout_seconds = 120
     assert late.read_objects(pytest.fail) == [b"root"]
+    monkeypatch.setattr(root_bundle, "_MAX_AGE_SECONDS", 0)
+    assert later.read_objects(lambda: [b"rebuilt"]) == [b"rebuilt"]

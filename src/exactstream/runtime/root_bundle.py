@@ -1,7 +1,8 @@
 """Reads the roots of a large mixture once per launch, instead of once per machine.
 
 One machine reads them, and stores them as one object in the checkpoint location. A process accepts
-that *bundle* only if its reads began after the process did. See journal/many-sources.md.
+that *bundle* only if its reads began after the process did, and at most `_MAX_AGE_SECONDS` before
+its own would have. See journal/many-sources.md.
 """
 
 import os
@@ -25,6 +26,7 @@ from exactstream.storage.urls import parse_url
 
 _MIN_OBJECT_COUNT = 9  # Fewer cost a machine about as many requests as a bundle.
 _HEADER = struct.Struct("<dQ")  # When the reads began, and the checksum of the rest.
+_MAX_AGE_SECONDS = 1.5  # A machine that starts during the reads of 500 roots still shares them.
 _POLL_SECONDS = 0.15
 _TIMEOUT_SECONDS = 2.0  # For the bundle of another machine, which may have died.
 _OBJECT_TIMEOUT_SECONDS = 0.01
@@ -62,6 +64,7 @@ class RootBundle:
     def _wait_for_bundle(self) -> list[bytes] | None:
         """Return None if this process must read the originals."""
         min_read_time = self._min_read_time or read_process_start_time()
+        min_read_time = max(min_read_time, time.time() - _MAX_AGE_SECONDS)
         deadline, delay_seconds = time.monotonic() + self._timeout_seconds, _POLL_SECONDS
         claim_name = ""
         while time.monotonic() < deadline:
