@@ -122,6 +122,7 @@ Longer time slices for the pipeline did not shorten a sleeper's delay at the 99t
 | 1,024 | 0.13 to 0.19 | 0.02 to 0.03 | 0.08 to 0.13 | 79 |
 | 16,384, at first | 17.5 to 18.2 | 0.41 to 0.43 | 1.6 to 2.8 | 339 |
 | 16,384 | 1.3 to 1.5 | 0.37 to 0.48 | 1.6 to 2.3 | 315 |
+| 16,384, with `--by-cost` | 1.2 to 1.6 | 0.45 to 0.51 | 1.7 to 3.4 | 327 |
 
 Each member that had announced its departure, as all do here, listed all workers. That would also have delayed a zone's notice. The rest is linear and has no peak:
 a quarter is writing to sockets, a quarter reading, and a sixth creating plan messages. With real owners, which add offers, one leader thus cannot serve 16,384 members at steps of 0.5 s.

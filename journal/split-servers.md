@@ -33,6 +33,8 @@ each once. The figures are mean seconds per step, from the first step on.
 
 The steady state meets the target of 0.52 s. The arrival costs several seconds, which I did not break down. Each of the two servers
 makes every owner start a new pipeline with nothing prefetched, because an ownership cannot give up only some of its splits.
+The log also stands still until every owner has passed the samples, and a job that lacks CPUs has no lead to hide that. In one trace, with servers that arrived
+during the launch, all new pipelines had reported after 1.4 s, and the samples held the log for 6 s more. A server should pass them before it gets splits.
 
 ## What failed
 
