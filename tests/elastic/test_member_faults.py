@@ -157,6 +157,7 @@ def test_only_the_lowest_member_logs_who_is_missing(index_location, tmp_path):
         futures = [executor.submit(join_group, rank) for rank in range(3)]
         sessions = [loader._backend.run._session for loader in loaders[:3]]
         wait_until(lambda: all(session.awaited == "rank 3" for session in sessions))
+        wait_until(lambda: all(s.is_wait_logged for s in sessions[1:]))  # It is set after that.
         flags = [session.is_wait_logged for session in sessions]
         join_group(3)
         for future in futures:

@@ -132,9 +132,9 @@ def remote_index(tmp_path, bucket, fault_proxy):
 
 
 def test_outage_of_the_read_ahead_fails_no_ownership(create_job, remote_index, fault_proxy):
-    job = create_job(
-        index_location=remote_index, global_batch_size=2, split_count=1, options=SHORT_RETRIES
-    )
+    # Without `prefetch_rows`, the read-ahead can reach the end of the data before the outage.
+    arguments = {"global_batch_size": 2, "split_count": 1, "prefetch_rows": 480}
+    job = create_job(index_location=remote_index, options=SHORT_RETRIES, **arguments)
     job.join_group(workers := job.start_workers(1))
     job.train(150)
     wait_until(lambda: workers[0].loader.get_metrics().prefetched_row_count >= 400)

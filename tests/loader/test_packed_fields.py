@@ -40,8 +40,11 @@ def list_tokens(sequence):
     return list(zip(*columns, strict=True))
 
 
-@pytest.mark.parametrize("split_documents", [True, False])
-def test_each_token_is_delivered_once_with_its_fields(tmp_path, split_documents):
+@pytest.mark.parametrize(("split_documents", "order_version"), [(True, 5), (False, 4), (False, 5)])
+def test_each_token_is_delivered_once_with_its_fields(
+    tmp_path, monkeypatch, split_documents, order_version
+):
+    monkeypatch.setattr("exactstream.order.resume.ORDER_VERSION", order_version)
     row_counts, bad_ids = {"web": 300, "code": 40}, {3, *range(20, 30)}
     sources = {
         name: Source(create_corpus(tmp_path / name, count, bad_ids), count, epoch_count=2)
@@ -83,13 +86,14 @@ def test_each_token_is_delivered_once_with_its_fields(tmp_path, split_documents)
         for epoch in range(2)
         for row_id in set(range(count)) - bad_ids
     }
-    counts = [(len(list_expected_tokens(key[2])), len(parts)) for key, parts in rows.items()]
-    assert (
-        any(count > 1 for length, count in counts if length <= SEQUENCE_LENGTH) == split_documents
-    )
-    assert split_documents or all(
-        count <= -(-length // SEQUENCE_LENGTH) + 1 for length, count in counts
-    )
+    minimum_count = 0
+    for parts in rows.values():
+        lengths = [len(tokens) for _, tokens in sorted(parts)]
+        if order_version == 5 and sum(lengths) > SEQUENCE_LENGTH:
+            minimum_count += 1  # An overlong row may start in the rest of a sequence.
+            del lengths[0]
+        minimum_count += -(-sum(lengths) // SEQUENCE_LENGTH)
+    assert (sum(map(len, rows.values())) > minimum_count) == split_documents
 
 
 def test_a_resume_keeps_the_fields_and_refuses_other_packing(tmp_path):

@@ -94,8 +94,10 @@ def draw_arguments(generator):
     arguments = Arguments(sources, batch_size, length, keywords, generator.random() < 0.6)
     if not length or arguments.split_documents:
         return arguments
-    keywords["max_bad_row_fraction"] = 1
-    return replace(arguments, overlong_rows=("split", "truncate", "reject")[keywords["seed"] % 3])
+    overlong_rows = ("split", "truncate", "reject")[keywords["seed"] % 3]
+    if overlong_rows == "reject":
+        keywords["max_bad_row_fraction"] = 1
+    return replace(arguments, overlong_rows=overlong_rows)
 
 
 def change_arguments(generator, arguments):

@@ -73,7 +73,10 @@ def test_no_request_precedes_the_time_in_retry_after(kind, status):
     methods = []
     with run_http_server(respond) as endpoint:
         options = create_options("s3", endpoint) if kind == "s3" else StorageOptions()
-        options = StorageOptions(config=options.config, retry_timeout_seconds=0)
+        # A hedge of a slow response would be a further request.
+        options = StorageOptions(
+            config=options.config, retry_timeout_seconds=0, hedge_requests=False
+        )
         url = {"s3": "s3://bucket", "http": endpoint}.get(kind, f"{endpoint}?token=hidden")
         store = open_store(url, options)
         for _ in range(10):
