@@ -540,9 +540,9 @@ def test_new_worker_with_another_transform_fails_alone(create_job, leaving_index
     job.train(3)
     job.call_members("save")
     job.train(3)
-    del workers[leaving_index]  # The new worker gets its splits at once.
+    del workers[leaving_index]
     (other,) = job.start_workers(1, transform=lambda row: [2, row["id"]])
-    job.start_joins([*workers, other])
+    job.start_joins([*workers, other], 0)  # No survivor has these items, so both get splits.
     with pytest.raises(TransformError, match="gives other token IDs"):
         next(other.loader)
     with pytest.raises(GroupError, match="rank 1 has failed: the transform differs"):
