@@ -64,5 +64,5 @@ The model's form holds, compiled too, and every assignment gave the same step lo
 counting tokens. The manual now says `1 / (6 * hidden_size)`. Compilation speeds up everything but attention, which raises the value further. Padding to 128 gains nothing.
 Whole sequences reached 0.77. The reference job's 1 / 61,035 is thus too low for this GPU, by about 2.5 times for a hidden size of 4,096.
 
-That is three steps of one width, one sequence length and one kernel. `benchmarks.accelerator` and three CUDA tests (graph capture beside pinning, variable-length
+That is three steps of one width, one sequence length and one kernel. Width 4,096 and 32,768 tokens did not run, since no GPU was available again. `benchmarks.accelerator` and three CUDA tests (graph capture beside pinning, variable-length
 attention, copies of CUDA tensors) passed on the same machine. The CUDA branches of `test_huggingface_inputs.py` have not run.
