@@ -10,6 +10,7 @@ from contextlib import ExitStack
 import pytest
 
 from exactstream import BalanceOptions, Loader, list_checkpoints
+from exactstream.checkpoint.status import read_run_status
 from exactstream.elastic.transport.network import ElasticNetwork
 from exactstream.errors import DataError, GroupError
 from exactstream.exchange import peers
@@ -163,3 +164,14 @@ def test_only_the_lowest_member_logs_who_is_missing(index_location, tmp_path):
         for future in futures:
             future.result()
     assert flags == [False, True, True]
+
+
+def test_last_member_waits_for_a_slow_write_of_the_final_status(
+    index_location, bucket, fault_proxy
+):
+    arguments = {"global_batch_size": 16, "checkpoint_location": bucket.url, "elastic": True}
+    with Loader(index_location, **arguments) as loader:
+        loader.join_group(group_id=0, rank=0, world_size=1, step=0)
+        next(loader)
+        fault_proxy.set_faults(latency_seconds=1.2, method="PUT", path_substring="/status/")
+    assert read_run_status(bucket.url).closed_ranks == [0]

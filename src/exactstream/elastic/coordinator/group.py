@@ -44,6 +44,7 @@ from exactstream.order.batch_sizes import apply_world_size
 UNKNOWN_ITEM = -1  # As a position's `item_number`, while the log has not reached its step.
 _STALL_SECONDS = 0.25
 _FINAL_STATUS_SECONDS = 1.0  # How long the coordinator's closing host waits for the others.
+_FINAL_WRITE_SECONDS = 5.0  # How much longer it waits for the store, once all have closed.
 
 
 class Group:
@@ -231,7 +232,8 @@ class Group:
             hosted = self.members[index].hello.hosted
             if hosted and hosted.address.coordinator_id == coordinator_id:
                 self._host_exit_time = min(self._host_exit_time, now + _FINAL_STATUS_SECONDS)
-                awaits_status = not self.has_final_status and now < self._host_exit_time
+                exit_time = self._host_exit_time + _FINAL_WRITE_SECONDS * self.is_closed
+                awaits_status = not self.has_final_status and now < exit_time
                 if awaits_status or not self.checkpoints.is_idle:
                     self._has_new_receipts = True
                     continue
