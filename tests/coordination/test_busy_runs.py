@@ -41,7 +41,7 @@ def run_busy_job(arguments, max_step_count=400 * 32, **other_arguments):
     with ThreadPoolExecutor(1) as executor:
         run = executor.submit(train)
         try:
-            wait_until(lambda: len(saves) > 68 or run.done())
+            wait_until(lambda: (len(saves) > 68 and saves[4].done()) or run.done())
             yield run, saves
         finally:
             should_stop.set()
