@@ -131,6 +131,14 @@ def test_another_argument_replaces_the_live_weight_of_its_source(create_argument
     assert sum(row[0] == "code" for row in steps[step + 29]) == 4
 
 
+def test_schedule_may_state_the_change(create_arguments):
+    step, _ = train_through_change(create_arguments(), True)
+    with pytest.raises(ConfigurationError, match="rewrites consumed steps"):
+        train(create_arguments(web={0: 3, step: 2}), step + 30)
+    steps = train(create_arguments(web={0: 3, step: 1}, code={0: 1, step: 3}), step + 30)
+    assert steps.items() <= read_scheduled_steps(create_arguments, step, step + 30).items()
+
+
 def test_change_after_a_resume_waits_for_the_end_of_the_log(create_arguments):
     arguments = create_arguments()
     with Loader(**arguments) as loader:

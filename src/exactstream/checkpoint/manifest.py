@@ -1,17 +1,20 @@
 """The manifest: every split's cursor and ranges at one step."""
 
+from collections.abc import Callable
+
 from msgspec import Struct
 from msgspec.structs import replace
 
 from exactstream.checkpoint.encoding import ObjectReference, PendingObjects, read_referenced_object
 from exactstream.checkpoint.names import MANIFEST_DIRECTORY, SETTINGS_DIRECTORY
 from exactstream.checkpoint.records import CheckpointEntry
-from exactstream.errors import DamagedCheckpointError
+from exactstream.errors import ConfigurationError, DamagedCheckpointError
 from exactstream.order.changes import (
     check_consumed_batch_sizes,
     check_consumed_weights,
     has_new_schedule,
 )
+from exactstream.order.live_weights import WeightChange, merge_recorded_changes
 from exactstream.order.state import ORDER_VERSION, JobSettings, JobState
 from exactstream.storage import Store
 
@@ -71,9 +74,15 @@ def read_changes_until(store: Store, manifest: Manifest, step: int) -> list[Sett
 
 
 def create_settings_change(
-    store: Store, entry: CheckpointEntry, manifest: Manifest, settings: JobSettings
+    store: Store,
+    entry: CheckpointEntry,
+    manifest: Manifest,
+    settings: JobSettings,
+    read_live_changes: Callable[[], list[WeightChange]],
 ) -> SettingsChange:
     """Return the change of a run that resumes `entry` with `settings`.
+
+    Its schedules may state the job's live weights for the consumed steps, or omit them.
 
     Raises:
         ConfigurationError: A schedule has other values for consumed steps than the job had.
@@ -84,7 +93,15 @@ def create_settings_change(
         history = {earlier.step: earlier.settings for earlier in changes}
         check_consumed_batch_sizes(settings, history, change.step, entry.skipped_steps)
         history = {earlier.weight_step: earlier.settings for earlier in changes}
-        check_consumed_weights(settings, history, change.weight_step, entry.skipped_steps)
+        consumed = (change.weight_step, entry.skipped_steps)
+        try:
+            check_consumed_weights(settings, history, *consumed)
+        except ConfigurationError:
+            if not (number := manifest.state.phase.live_weights.number):
+                raise
+            live = [c for c in read_live_changes() if c.number <= number]
+            history = {step: merge_recorded_changes(s, live) for step, s in history.items()}
+            check_consumed_weights(settings, history, *consumed)
     return change
 
 

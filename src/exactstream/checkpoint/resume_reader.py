@@ -28,6 +28,7 @@ from exactstream.checkpoint.row_id_check import RowIdCheck
 from exactstream.checkpoint.skip_definition import upgrade_skips
 from exactstream.checkpoint.skips import SkipStore
 from exactstream.checkpoint.takedowns import TakedownTiming, UnwrittenObjects, check_takedowns
+from exactstream.checkpoint.weight_requests import read_recorded_changes
 from exactstream.order.resume import create_initial_state
 from exactstream.order.shuffle import IntArray
 from exactstream.order.state import JobSettings, JobState, Phase
@@ -121,7 +122,9 @@ class ResumeReader:
         self.has_removed_rows = not _list_selections(saved) <= _list_selections(settings)
         self.changes = manifest.settings_changes
         if settings != saved:
-            self.changes = [*self.changes, create_settings_change(store, entry, manifest, settings)]
+            read_live_changes = partial(read_recorded_changes, store, 0)
+            change = create_settings_change(store, entry, manifest, settings, read_live_changes)
+            self.changes = [*self.changes, change]
         entry = upgrade_skips(skip_store, entry, manifest, last, settings)
         self.resumption = Resumption(
             skip_store, entry, manifest, settings, self.exclusions, last, self._read_row_ids

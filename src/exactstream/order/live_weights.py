@@ -4,7 +4,7 @@ A change adds entries to the weight schedules. The phase holds them, and so do t
 the checkpoints. All steps in this module are schedule steps.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 import msgspec
@@ -118,3 +118,15 @@ def merge_live_weights(settings: JobSettings, live: LiveWeights) -> JobSettings:
         for source in settings.sources
     )
     return replace(settings, sources=tuple(sources))
+
+
+def merge_recorded_changes(settings: JobSettings, changes: Iterable[WeightChange]) -> JobSettings:
+    """Return `settings` with the entries of those changes that were made under its arguments."""
+    keys = describe_weight_arguments(settings)
+    entries = tuple(
+        (name, change.step or 0, weight)
+        for change in changes
+        for name, weight in change.weights.items()
+        if change.argument_keys and change.argument_keys[name] == keys.get(name)
+    )
+    return merge_live_weights(settings, LiveWeights(entries=entries))
