@@ -131,9 +131,9 @@ def build_index(
     # and the copy takes storage. Turn it on for a long run on a file system. See the same entry.
     always_copy: bool = False,
     detach: bool = False,
-    # Lets a job start minutes into a first build. Off because the build then costs more CPU time,
-    # and row IDs do not follow the sorted paths. Turn it on if training would wait for the build.
-    # See journal/training-during-a-build.md.
+    # Lets a job start minutes into a first build. Off because its validation loss was 0.24% above
+    # a full permutation's instead of 0.10%, and a large build reads its files twice. Turn it on if
+    # training would wait long for the build. See journal/training-during-a-build.md.
     publish_early: bool = False,
     process_count: int | None = None,
     max_temporary_bytes: int | None = None,
