@@ -29,7 +29,7 @@ def arguments(tmp_path, bucket, fault_proxy):
 def run_busy_job(arguments, max_step_count=400 * 32, **other_arguments):
     """Yield the future of a run whose queue of checkpoints is full, and those of its saves.
 
-    A commit record has about 32 of them.
+    A commit record has 32 to 128 of them.
     """
     saves, should_stop = [], threading.Event()
 
@@ -75,7 +75,7 @@ def test_supersede_ends_a_busy_run(arguments, fault_proxy, retained_count):
 def test_second_launch_waits_for_a_busy_run(arguments, fault_proxy):
     fault_proxy.set_faults(latency_seconds=0.12)
     options = LoaderOptions(timeouts=TimeoutOptions(live_run_seconds=6))
-    with run_busy_job(arguments, max_step_count=100 * 32) as (run, _):
+    with run_busy_job(arguments, max_step_count=100 * 128) as (run, _):
         with pytest.raises(CoordinationError, match="live_run_seconds"):
             Loader(**arguments, options=options).__enter__()
         fault_proxy.set_faults()
