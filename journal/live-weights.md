@@ -35,10 +35,17 @@ rollback then knew nothing of the change. The planner now confirms no further ro
 **A third** (seed 5603): once all active sources have ended, the next entry applies early. A change that preceded that entry would have applied
 instead, and so rewrote a past step on a replay. A change now follows it.
 
+**A fourth**, from the independent check: a static run applied a change in its own lineage and was killed. An elastic launch then continued the
+checkpoint's lineage, which had passed that step with the old weights. An answer now names its lineage, and an elastic launch starts a new one
+after a change in another. Likewise, a run answered a waiting request just after its checkpoint, and `load_state_dict` then moved it past that
+step, which dropped the change for good. The second run now deletes such answers.
+
 Listings are not used, since a stale one would drop a recorded change.
 
 ## Open
 
+- A static run that loads a position while a change is pending starts a lineage there. No resume finds that lineage before its first checkpoint.
+- A position from before a later run's change, in another lineage, continues without that change if its step has passed.
 - A superseded static run can take a request in the 5 s before it notices its fence, and log that phase in a lineage that its successor shares.
   The successor would then raise `TransformError` or stop logging. No row is wrong, and a restart clears it. This follows from the code; no test has it.
 - An elastic job cannot change steps that are in its log. After a rollback far back, that needs other `weight` arguments.

@@ -2,7 +2,7 @@
 
 import json
 from contextlib import closing
-from itertools import chain
+from itertools import chain, islice
 
 import pytest
 
@@ -15,9 +15,9 @@ from exactstream import (
     roll_back_to_checkpoint,
     set_weights,
 )
-from exactstream.checkpoint.weight_requests import write_weight_request
+from exactstream.checkpoint.weight_requests import wait_for_step, write_weight_request
 from exactstream.cli import main
-from exactstream.errors import ConfigurationError, CoordinationError
+from exactstream.errors import CheckpointError, ConfigurationError, CoordinationError
 from exactstream.storage import open_store
 from tests.support.balanced_jobs import PACKING, tokenize_row
 from tests.support.elastic_jobs import ElasticJob, WorkerProcess
@@ -90,6 +90,13 @@ def train_through_change(arguments, is_saved):
                 return step, steps
 
 
+def save_and_take_position(arguments):
+    """Save step 1, and return the position of step 101."""
+    with Loader(**arguments) as loader:
+        loader.save_checkpoint(after_batch=next(loader)).result()
+        return [next(loader) for _ in range(100)][-1].next_position
+
+
 def test_all_ranks_change_at_one_step(create_arguments):
     def consume(loader):
         step = loader.rank or loader.set_weights(NEW_WEIGHTS, step=150).result()
@@ -140,10 +147,7 @@ def test_schedule_may_state_the_change(create_arguments):
 
 
 def test_change_after_a_resume_waits_for_the_end_of_the_log(create_arguments):
-    arguments = create_arguments()
-    with Loader(**arguments) as loader:
-        loader.save_checkpoint(after_batch=next(loader)).result()
-        assert [next(loader) for _ in range(100)][-1].next_position
+    save_and_take_position(arguments := create_arguments())
     with Loader(**arguments) as loader:
         future, steps = loader.set_weights(NEW_WEIGHTS), {}
         while not (future.done() and future.result() + 5 in steps):
@@ -288,3 +292,43 @@ def test_elastic_job_keeps_a_change_through_the_loss_of_its_leader(
     with Loader(**create_arguments(**weights, **changes, checkpoint_location=None)) as loader:
         batches = [next(loader) for _ in range(step + 20)]
     assert steps == {b.step: sorted(zip(b.source_names, b.row_ids, strict=True)) for b in batches}
+
+
+def test_elastic_launch_repeats_a_change_that_an_older_step_log_lacks(create_arguments):
+    save_and_take_position(arguments := create_arguments())
+    with closing(open_store(arguments["checkpoint_location"])) as store:
+        write_weight_request(store, NEW_WEIGHTS, 50)
+    expected = read_scheduled_steps(create_arguments, 50, 60)
+    assert train(arguments, 60).items() <= expected.items()
+    start = {"step": 1}
+    for group_id, stop_step in enumerate([55, 60]):  # The second continues the log of the first.
+        with Loader(**arguments, elastic=True) as loader:
+            loader.join_group(group_id=group_id, rank=0, world_size=1, **start)
+            for step in range(start["step"], stop_step):
+                batch = next(loader)
+                assert list_rows(batch) == expected[step]
+            start = {"step": stop_step, "position": batch.next_position}
+
+
+def test_change_before_the_load_of_a_later_position_applies(create_arguments):
+    position = save_and_take_position(arguments := create_arguments())
+    with closing(open_store(arguments["checkpoint_location"])) as store:
+        number = write_weight_request(store, NEW_WEIGHTS, None)
+        with Loader(**arguments) as loader:
+            assert wait_for_step(store, number, lambda: False) < position["step"]
+            loader.load_state_dict(position)
+            steps = {batch.step: list_rows(batch) for batch in islice(loader, 60)}
+            step = wait_for_step(store, number, lambda: False)
+    assert position["step"] <= step < max(steps)
+    assert steps.items() <= read_scheduled_steps(create_arguments, step, 161).items()
+
+
+@pytest.mark.xfail(strict=True, raises=CheckpointError, reason="its log starts at the position")
+def test_position_of_a_run_that_loaded_one_before_a_change_can_be_loaded(create_arguments):
+    position = save_and_take_position(arguments := create_arguments())
+    with closing(open_store(arguments["checkpoint_location"])) as store:
+        write_weight_request(store, NEW_WEIGHTS, 150)
+    for _ in range(2):
+        with Loader(**arguments) as loader:
+            loader.load_state_dict(position)
+            position = [next(loader) for _ in range(5)][-1].next_position

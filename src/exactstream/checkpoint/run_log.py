@@ -38,7 +38,7 @@ from exactstream.checkpoint.resumption import ResumePoint
 from exactstream.checkpoint.rollback_guard import check_rollback_holds
 from exactstream.checkpoint.skip_replay import ReplayResult
 from exactstream.checkpoint.takedowns import TakedownTiming, write_takedown_objects
-from exactstream.checkpoint.weight_requests import read_weight_requests
+from exactstream.checkpoint.weight_requests import delete_weight_answers, read_weight_requests
 from exactstream.errors import CheckpointOutcomeUnknownError, DamagedCheckpointError
 from exactstream.order.state import JobSettings, JobState
 from exactstream.storage import Store, check_conditional_create
@@ -241,7 +241,7 @@ class RunLog(LogUser):
                 partial(self.add_weight_requests, point),
             )
             if is_appended:
-                point = cast(ResumePoint, started)
+                point = self._reopen_weight_requests(cast(ResumePoint, started))
                 break
             other = read_record(self.store, record.number)
             self._check_predecessor(other)
@@ -312,6 +312,20 @@ class RunLog(LogUser):
                 last = read_record(self.store, start.number - 1) if start.number > 1 else None
             point, self._uncommitted_chunks = advance_point(self.store, last, point, requested)
         return point
+
+    def _reopen_weight_requests(self, point: ResumePoint) -> ResumePoint:
+        """This loader's unused runs may have applied changes to steps before the loaded one."""
+        start, saved_step = self._reader.first_unused_start, point.entry.step if point.entry else 0
+        if not (start and point.lineage and point.state.step > saved_step):
+            return point
+        numbers = [
+            change.number
+            for change, answer in point.weight_requests
+            if answer and answer.run_number >= start.number
+            if answer.lineage_id != point.lineage.lineage_id
+        ]
+        delete_weight_answers(self.store, numbers)
+        return self.add_weight_requests(point) if numbers else point
 
     def _check_state_is_final(self, entry: CheckpointEntry) -> None:
         """`load_state_dict` may select another build, for which the row IDs are then meant."""

@@ -3,7 +3,7 @@
 import math
 import re
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import closing
 from itertools import count, takewhile
 from typing import NamedTuple
@@ -31,6 +31,7 @@ class WeightAnswer(Struct, frozen=True):
     step: int = 0
     argument_keys: dict[str, str] = {}
     refusal: str | None = None
+    lineage_id: str = ""  # Other step logs may have passed `step` without the change.
 
 
 class WeightRequest(NamedTuple):
@@ -87,6 +88,12 @@ def write_weight_answer(store: Store, number: int, answer: WeightAnswer) -> None
     stored = None if store.create_object(name, data) else _find_answer(store, number)
     if stored and stored.run_number < answer.run_number:
         store.write_object(name, data)
+
+
+def delete_weight_answers(store: Store, numbers: Iterable[int]) -> None:
+    """The last is deleted first, since no answered request may follow an unanswered one."""
+    for number in sorted(numbers, reverse=True):
+        store.delete_objects([_get_name(number, "answer")])
 
 
 def write_weight_request(store: Store, weights: Mapping[str, float], step: int | None) -> int:

@@ -536,7 +536,8 @@ class Coordinator:
             planner.check_weight_queue()
         except Exception as error:
             self.abort_run(error)
-        changer.advance(self._time, self._run_log.run_number, planner.phase)
+        lineage_id = waits.writer.lineage.lineage_id if waits.writer.lineage else ""
+        changer.advance(self._time, self._run_log.run_number, lineage_id, planner.phase)
 
     def _advance_step_log(self, *, is_timer: bool = False) -> None:
         if self._log_waits and not (self.error or self._is_shut_down):

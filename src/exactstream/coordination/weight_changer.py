@@ -63,7 +63,7 @@ class WeightChanger:
         if request := next((r for r in requests if not r.answer), None):
             self._add_request(request)
 
-    def advance(self, now: float, run_number: int, phase: Phase) -> None:
+    def advance(self, now: float, run_number: int, lineage_id: str, phase: Phase) -> None:
         """`phase` is the last one that no other coordinator can replace."""
         queue, number, live = self._queue, self._number, phase.live_weights
         queue.changes = [change for change in queue.changes if change.number > live.number]
@@ -85,7 +85,8 @@ class WeightChanger:
             refusal = "the job has already planned its last step"
         else:
             return
-        answer = WeightAnswer(run_number, live.step, describe_weight_arguments(self._job), refusal)
+        keys = describe_weight_arguments(self._job)
+        answer = WeightAnswer(run_number, live.step, keys, refusal, lineage_id)
         self._poll_time = math.inf
         write = partial(write_weight_answer, self._store, number, answer)
         self._submit_task(write, partial(self._finish_answer, self._request, answer, now))

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
+import xxhash
 from msgspec.structs import replace
 
 from exactstream.checkpoint.bad_row_check import check_segment_names
@@ -56,6 +57,27 @@ class GroupRecord(NamedTuple):
 
 def _find_first_step(entry: CheckpointEntry | None) -> int:
     return find_unskipped_step(entry.skipped_steps, entry.step) if entry else 0
+
+
+def _follow_weight_changes(
+    point: ResumePoint, lineage: LineageStore, current_id: str | None
+) -> LineageStore:
+    """Start another lineage if a run has applied a change outside of `lineage` since `point`.
+
+    A launch that has started with `current_id` keeps it.
+    """
+    number, _, digest = (lineage.branch_id or lineage.lineage_id).partition("-")
+    saving_run_number = point.entry.run_number if point.entry else 0
+    for change, answer in point.weight_requests:
+        if not answer or answer.refusal or answer.run_number <= saving_run_number:
+            continue
+        is_pending = change.number > point.state.phase.live_weights.number
+        if is_pending and lineage.lineage_id not in (answer.lineage_id, current_id):
+            lineage_id = (
+                f"{number}-{xxhash.xxh3_64_hexdigest(f'{digest} {change.number}'.encode())}"
+            )
+            lineage = LineageStore(lineage.store, lineage_id, lineage.settings, lineage.state)
+    return lineage
 
 
 def create_position_error(step: int, first_step: int) -> ConfigurationError:
@@ -246,11 +268,13 @@ class GroupLog(LogUser):
             (group and group.lineage_id == lineage.branch_id) or not lineage.find_launch_log()
         ):
             lineage = lineage.start_lineage()
+        point = self.add_weight_requests(point)
+        lineage = _follow_weight_changes(point, lineage, group.lineage_id if group else None)
         self._lineage, self._lineage_id = lineage, lineage.lineage_id
         self._point_record = self._last
         if group and group.lineage_id == lineage.lineage_id and self._requested_id is None:
             self._launch_run_number = group.launch_run_number
-        return self.add_weight_requests(point._replace(lineage=lineage))
+        return point._replace(lineage=lineage)
 
     def _find_log_end(self) -> None:
         last = read_log_end(self.store, self._last)

@@ -230,8 +230,8 @@ class Leadership:
             for worker in self.servers.list_new_workers(self.group.production):
                 self._admit_server(worker, self.group, None)
         if (group := self.group) and self._weight_changer and not self._starter:
-            phase = group.production.log.last_span.phase
-            self._weight_changer.advance(now, group.run_number, phase)
+            log = group.production.log
+            self._weight_changer.advance(now, group.run_number, log.lineage_id, log.last_span.phase)
         if self.group and now >= self._standby_time:
             self._standby_time = now + _STANDBY_SECONDS
             self._standbys.update_hosts([w for _, w in sorted(self.group.members.items())], now)
