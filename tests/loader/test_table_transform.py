@@ -1,5 +1,7 @@
 """A `TableTransform` gives the steps and bad rows of the same function applied to each row."""
 
+import json
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -217,3 +219,21 @@ def test_invalid_arguments(index):
         Loader(index, global_batch_size=32, transform=TableTransform(SCHEMA), options=options)
     with Loader(index, global_batch_size=32) as loader, pytest.raises(ConfigurationError):
         _ = next(loader).table
+
+
+@pytest.mark.parametrize("extension", ["jsonl", "parquet"])
+def test_fraction_in_an_integer_column_makes_its_row_bad(tmp_path, extension):
+    rows = [{"label": 1.0 * i, "ids": [1.0 * i], "meta": {"count": 1.0 * i}} for i in range(40)]
+    rows[3]["label"] = rows[5]["ids"][0] = rows[7]["meta"]["count"] = 1.5
+    (path := tmp_path / f"data/0.{extension}").parent.mkdir()
+    if extension == "parquet":
+        pq.write_table(pa.Table.from_pylist(rows), path)
+    else:
+        path.write_text("\n".join(map(json.dumps, rows)))
+    build_index(path.parent, tmp_path / "index", prefer_in_place=True, process_count=1)
+    integer = pa.int64()
+    types = {"label": integer, "ids": pa.list_(integer), "meta": pa.struct({"count": integer})}
+    transform = TableTransform(pa.schema(types))
+    with Loader(tmp_path / "index", global_batch_size=8, transform=transform) as loader:
+        delivered = {i: row for b in loader for i, row in zip(b.row_ids, b.rows, strict=True)}
+    assert delivered == {i: row for i, row in enumerate(rows) if i not in (3, 5, 7)}

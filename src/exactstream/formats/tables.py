@@ -1,7 +1,7 @@
 """Rows as Arrow tables, without a Python object for each value. See journal/table-transform.md."""
 
-from collections.abc import Callable, Iterator, Sequence
-from itertools import repeat
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import chain, repeat
 from operator import attrgetter
 from typing import Any
 
@@ -68,7 +68,24 @@ def copy_table(table: Any) -> TableChunk:
 
 def convert_rows(rows: Sequence[Any], schema: Any) -> Any:
     """Return dicts as a table. Missing keys give nulls, and those outside `schema` are ignored."""
-    return pa.Table.from_struct_array(pa.array(rows, pa.struct(schema)))
+    array = pa.array(rows, pa.struct(schema))
+    _check_integers(rows, array.type)
+    return pa.Table.from_struct_array(array)
+
+
+def _check_integers(values: Iterable[Any], data_type: Any) -> None:
+    """Raise `ValueError` for a fraction in an integer column, which `pyarrow.array` truncates."""
+    if pa.types.is_struct(data_type):
+        dicts = [value for value in values if type(value) is dict]
+        for field in data_type:
+            _check_integers(map(dict.get, dicts, repeat(field.name)), field.type)
+    elif pa.types.is_nested(data_type) and hasattr(data_type, "value_type"):
+        lists = (value for value in values if type(value) is list)
+        _check_integers(chain.from_iterable(lists), data_type.value_type)
+    elif pa.types.is_integer(data_type):
+        floats = (value for value in values if type(value) is float)
+        if not all(map(float.is_integer, floats)):
+            raise ValueError(f"a value with a fraction does not fit the type {data_type}")
 
 
 def bisect_failures(
