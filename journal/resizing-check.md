@@ -38,7 +38,7 @@ The last column has the campaign's violation names. The simulator checks each ro
 
 ## What they found
 
-These are fixed. The open ones are under [Runs](#runs).
+These are fixed, as are those under [Runs](#runs).
 
 | Found by | Bug |
 |---|---|
@@ -80,27 +80,34 @@ The test also requires that each fault and some rare states occur. That showed t
 | Resizing campaign | a5492ec6 | 6 jobs, 163 faults, 277 groups, 26,352 batches, 1,592 checkpoints | No violation |
 | Static campaign, `--balanced` | a5492ec6 | 7 jobs, 120 faults, 88,245 batches, 2,687 checkpoints | No violation |
 | Simulator | ff49a8a7 | Seeds 200,000 to 261,999, at 0.24 CPU s each | **32 of 62,000 fail** |
+| Resizing campaign, with model saves of 1.5 s | Before c12f5c8f, with its changes | 2 jobs, 83 started groups, 11,299 batches, 672 checkpoints | No violation |
+| Simulator | de15e85f | 8,000 from seed 310,000 | 2 fail: a lost report, an empty last epoch |
+| Simulator | fb1737ed | 9,200 from seed 700,000 | 1 fails: 703835 |
+| Simulator | eaf032c4 | 13,200 from seed 800,000 | 1 fails: 801919 |
+| Simulator | 443148ef | 23,350 from seed 900,000 | **2 fail:** 909667 and 920790 |
 
-The target of 100,000 passing schedules is not met. The campaigns were not repeated after the coordinator fixes 8b65fdab and ff49a8a7.
+The target of 100,000 passing schedules on one commit is not met. Each failure below is fixed, but no long run has followed the last two fixes.
+A change of the protocol shifts the schedules, so a passing seed proves little, and the fixes have directed tests unless noted.
 
-The 32 are grouped by symptom. The README's known issues and the `xfail` tests have all but the two rows that may be the oracle, and its
-confirmed error.
-
-| Count | Seeds | Symptom |
+| Seeds | Cause | Fix |
 |---|---|---|
-| 1 | 217202 | **A skip withholds other rows.** With `ElasticBatchSize`, a rollback to a checkpoint that a rewind has abandoned uses that run's batch size, instead of requiring `--run-number`. |
-| 5 | 200445, 221548, 240372 | If the last epoch has no item, the final checkpoint lies at its start. At 137154, it therefore omitted bad rows. |
-| 1 | 226380 | After a skip and a change of settings, a checkpoint omits one bad row. Not diagnosed; it may be the oracle. |
-| 11 | 219620, 221777, 225296 | `CheckpointError` for an expired segment, which ends a group or a split server. Not diagnosed. Most schedules have two groups or launches beside retention. |
-| 2 | 225801, 258132 | `TransformError` although no row differs. Fixed: after an owner's loss, the leader planned a step again that all members had consumed since, and whose items nobody had been dealt. It took their absence for a difference. The same error failed a test with real split servers. |
-| 5 | 208433, 212699 | `ConfigurationError` for a position of the previous lineage. |
-| 2 | 208047, 231336 | `RolledBackError` for a valid step. |
-| 2 | 244031, 256087 | after a reset, members wait for `checkpoint_seconds`. |
-| 2 | 214024, 216174 | A join times out, or is refused just after a rollback. Not diagnosed; it may be the oracle. |
-| 1 | 214300 | An error of the oracle: a rollback makes `Group.get_step` cache steps of the previous order before the group starts. It passes if `check_start` clears them. |
+| 116647, 217202 | **A skip withheld other rows** with `ElasticBatchSize`. | [The position names its run](group-log.md#the-batch-sizes-of-a-model). |
+| 221548 | The final checkpoint preceded an empty last epoch. | [The end item](step-log.md#positions). The oracle had also expected that epoch in the checkpoint after the last batch. |
+| 226380 | A shorter row with a field had the bytes of a partly skipped row, and was not listed as dropped. | The lengths are compared too. |
+| 219620 | Retention deleted the segment with which a leader's log ended, since later ones had no items. | It keeps the item before a checkpoint. No directed test. |
+| 225296 | A superseded leader's expired segment ended the launch. | It ends only the group. |
+| 221777, 920790 | A paused leader created expired segments again, and then joined the rest of the chain with other phases. | Segment 0 needs an empty index, and each segment names the phase before it. |
+| 909667 | A late write restored an index with only expired snapshots, so every commit of a new group was refused. | A reader then lists the segments. |
+| 128465, 208433 | A new coordinator refused the position from before the lineage's origin. | It is compared with the origin's checkpoint. |
+| 131163, 216174 | A join was refused from an outdated end of the commit log. | The end is read before a refusal. |
+| 129684 | A report was lost with its link. | A reconnect repeats the unanswered reports. |
+| 214024 | A rewind over about 50 checkpoints took longer than the join's 3 s. | Fewer reads for each. It is still linear, and has no directed test. |
+| 321138 | With `drop_last`, a log that lacked the epoch's end gave another position for a step. | The join reads up to the trainer's position. No directed test. |
+| 703835, 801919 | New with the fixes: offers waited for samples that nobody requested, and an earlier group's checkpoint for a probe without an owner. | Both waits end. |
+| 214300, 7001226, 7201951 | Errors of the oracle: cached steps of the previous order, ranks that drift apart by `checkpoint_seconds`, and an empty order that counted as logged. | |
 
-Two earlier findings also have no test. An owner with another transform can cause a hang instead of an error, if it reports exhaustion before
-the leader has read the logged phase. Such an owner can also raise `IndexError` at a phase change (seed 100739 at 97b34f29).
+The bound on an outcome's delay is 4 s again. A member pinged a replaced coordinator only every 2 s, and not after other traffic; it now does every 0.5 s.
+An owner with another transform could hang or raise `IndexError` at a logged phase. It now raises `TransformError` itself.
 
 ## Not covered
 

@@ -8,9 +8,12 @@ import pytest
 
 from exactstream import fork_checkpoint, iterate_bad_rows, list_checkpoints
 from exactstream.checkpoint import bad_row_check
+from exactstream.checkpoint.encoding import encode_object
 from exactstream.checkpoint.history import CheckpointHistory
+from exactstream.checkpoint.lineage_store import find_segment, read_snapshot_entries
 from exactstream.checkpoint.log import read_records
 from exactstream.checkpoint.manifest import read_manifest, read_settings_changes
+from exactstream.checkpoint.names import get_lineage_index_name
 from exactstream.checkpoint.run_samples import read_run_samples
 from exactstream.coordination.messages import DependencyResult
 from exactstream.elastic.messages import NextBlocks
@@ -20,6 +23,7 @@ from exactstream.order.events import ListedErrorType, ProbeReport, TransformNoti
 from exactstream.order.state import RowOutcome
 from exactstream.step_log import log as log_module
 from exactstream.step_log.positions import ModelPosition
+from exactstream.step_log.segments import Segment
 from exactstream.storage import open_store
 from tests.elastic.logged_launch import ELASTIC_JOB, JOB, LoggedCoordinator, create_static_log
 
@@ -248,3 +252,25 @@ def test_coordinator_cannot_start_an_expired_step_log_again(store):
     with pytest.raises(CheckpointError, match="has expired"):
         leader.lineage.append_segment(first_segment)
     assert leader.lineage.read_segments(0) == []
+
+
+@pytest.mark.parametrize("job", [JOB, ELASTIC_JOB], ids=["fixed", "elastic"])
+def test_late_write_of_an_older_index_hides_no_retained_position(store, job):
+    run_number = (leader := LoggedCoordinator(store, job=job, retained_count=1)).start_group(0)
+    for step in (2, 100):
+        leader.save_checkpoint(step)
+    lineage_id = leader.lineage.lineage_id
+    first_entry = read_snapshot_entries(store, lineage_id)[0]
+    assert not find_segment(store, lineage_id, first_entry.segment_number)
+    store.write_object(get_lineage_index_name(lineage_id), encode_object([first_entry]))
+    leader.start_group(99, run_number, item_number=8 * 99 if job.is_elastic else None)
+    check_latest(store, leader.log, leader.save_checkpoint(102).entry, job, [8] * 102)
+
+
+def test_segment_that_follows_other_phases_is_refused(leader):
+    log = leader.log
+    segment = Segment(
+        log.next_segment_number, log.head_item, log.head_item, previous_phase_index=99
+    )
+    with pytest.raises(CheckpointError, match="follows phase 99"):
+        log.add_segment(segment)

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
-from itertools import count, takewhile
+from itertools import chain, count, takewhile
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -156,7 +156,7 @@ class LineageStore:
         )
         first_number = max((entry.segment_number for entry in earlier), default=0)
         log, later_count = None, 0
-        for segment in iterate_segments(self.store, self.lineage_id, first_number):
+        for segment in self._iterate_from_snapshot(first_number, item_number, step or 0):
             log = log or self._create_log(segment)
             log.add_segment(segment)
             position = log.find_step_item(step or 0) if item_number is None else item_number
@@ -193,20 +193,53 @@ class LineageStore:
     def check_item(self, item_number: int) -> None:
         """Raise `CheckpointError` if `read_bad_rows` can no longer start at this position."""
         number = find_snapshot_number(self.store, self.lineage_id, item_number)
-        if not find_segment(self.store, self.lineage_id, number):
+        if not (
+            find_segment(self.store, self.lineage_id, number)
+            or self._find_unindexed_snapshot(number, item_number, 0)
+        ):
             raise self._create_missing_error(number)
 
     def read_bad_rows(self, start_item: int, stop_item: int) -> list[BadRow]:
         """Return those that position `stop_item` has passed and `start_item` has not."""
         number, rows = find_snapshot_number(self.store, self.lineage_id, start_item), []
-        for segment in iterate_segments(self.store, self.lineage_id, number):
+        for segment in self._iterate_from_snapshot(number, start_item, 0):
             rows += [p.row for p in segment.bad_rows if start_item <= p.item_number < stop_item]
             if segment.stop_item >= stop_item:
                 return rows
-            number += 1
+            number = segment.number + 1
         if start_item < stop_item:
             raise self._create_missing_error(number)
         return rows
+
+    def _iterate_from_snapshot(
+        self, number: int, item_number: int | None, step: int
+    ) -> Iterator[Segment]:
+        """Start at the indexed snapshot `number`, or else at a later one before the position."""
+        segments = iterate_segments(self.store, self.lineage_id, number)
+        if first := next(segments, None):
+            return chain([first], segments)
+        if number := self._find_unindexed_snapshot(number, item_number, step):
+            return iterate_segments(self.store, self.lineage_id, number)
+        return segments
+
+    def _find_unindexed_snapshot(
+        self, expired_number: int, item_number: int | None, step: int
+    ) -> int:
+        """Return 0 unless one precedes the position. A late write can restore an older index."""
+        directory = get_segment_name(self.lineage_id, 0).rpartition("/")[0]
+        infos = self.store.list_objects(directory) if expired_number else ()
+        numbers = (
+            int(name) for info in infos if (name := info.name.rpartition("/")[2]).isdecimal()
+        )
+        number = min(
+            (n for n in numbers if n > expired_number and not n % SNAPSHOT_INTERVAL), default=0
+        )
+        segment = find_segment(self.store, self.lineage_id, number) if number else None
+        if not (segment and segment.snapshot):
+            return 0
+        if item_number is None:
+            return number if segment.snapshot.state.step <= step else 0
+        return number if segment.start_item <= item_number else 0
 
     def _create_log(self, first: Segment) -> StepLog:
         if first.snapshot is None:

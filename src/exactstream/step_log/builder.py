@@ -71,4 +71,5 @@ class SegmentBuilder:
             tuple(map(encode_matrix, changes[:3])),
             list(changes.bad_rows),
             None if number % SNAPSHOT_INTERVAL else log.create_snapshot(),
+            log.last_phase_index,
         )

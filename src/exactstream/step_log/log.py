@@ -117,6 +117,11 @@ class StepLog:
                 f"{segment.start_item}; expected segment {self.next_segment_number} at item "
                 f"{self.head_item}"
             )
+        if segment.previous_phase_index not in (None, self.last_phase_index):
+            raise DamagedCheckpointError(  # A paused writer has created expired segments again.
+                f"segment {segment.number} of step log {self.lineage_id} follows phase "
+                f"{segment.previous_phase_index}; expected phase {self.last_phase_index}"
+            )
         self.next_segment_number += 1
         self._add_phases(segment.phases)
         self._changes.append((segment.stop_item, segment.decode_changes()))

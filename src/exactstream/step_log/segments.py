@@ -38,6 +38,7 @@ class Segment(Struct, frozen=True, omit_defaults=True):
     matrices: tuple[bytes, ...] = (b"",) * len(MATRIX_WIDTHS)  # Those of `ItemChanges`.
     bad_rows: list[PassedRow] = []
     snapshot: LogSnapshot | None = None
+    previous_phase_index: int | None = None  # The last one in the earlier segments.
 
     def decode_changes(self) -> ItemChanges:
         return create_changes(map(_decode_matrix, self.matrices, MATRIX_WIDTHS), self.bad_rows)

@@ -112,8 +112,8 @@ class Monitor:
         return has_newer_launch or self._rollback_number >= launch.first_latest_index
 
     def has_complete_log(self, launch):
-        item_count = self._logged_items[launch.lineage_id]
-        return bool(launch.order) and item_count == len(launch.order.items)
+        item_count = self._logged_items.get(launch.lineage_id)
+        return bool(launch.order and item_count) and item_count == len(launch.order.items)
 
     def may_refuse_start(self, group):
         """A new trainer's model is older than the latest checkpoint, or from another lineage."""
