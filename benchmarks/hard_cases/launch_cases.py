@@ -82,7 +82,7 @@ def measure_long_history(runner: Runner) -> dict[str, dict]:
             prefix = job.settings.checkpoint_location.split("/", 3)[3]
             names = [f"bad-rows/{200 * i // count:08d}-1-{i}-abcdef" for i in range(count)]
             map_requests(partial(open_prefix(prefix).put, file=b""), names, is_concurrent=True)
-            job.create_checkpoint(1)  # Its record counts the new objects.
+            job.create_checkpoint(2)  # Its record counts the new objects.
     launch = Launch(4, checkpoint_interval=0)
     return {f"after {count}": job.run_launch(launch) for count, job in jobs.items()}
 
@@ -114,7 +114,10 @@ CASES = {
         f"checkpoint-every-{ms}ms": partial(
             measure_resumes,
             JobSettings([(WEB, 1)], 256),
-            {"resume": Launch(1100, 4, step_seconds=ms / 1000, checkpoint_interval=1)},
+            {
+                f"{count} workers": Launch(900, count, 1, ms / 1000, checkpoint_interval=1)
+                for count in (4, 12)  # Above 8, the coordinator has a process of its own.
+            },
         )
         for ms in (10, 5)
     },

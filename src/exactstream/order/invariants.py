@@ -31,6 +31,8 @@ def check_state(state: JobState) -> None:
 
 def _omit_leading_parts(ranges: Ranges, token_ranges: Sequence[TokenRange]) -> Ranges:
     """Return a split's positions. A divided row counts only where its last token is."""
+    if not token_ranges and len(ranges) == 1 and ranges[0][0] != ranges[0][1]:
+        return ranges
     omitted_indices = deque(b.index for b in token_ranges if b.stop < b.row_length)
     kept_ranges, stop_index = [], 0
     for start, stop in ranges:
