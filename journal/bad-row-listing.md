@@ -2,7 +2,7 @@
 
 A resume [proves with a listing](live-backup-without-bad-rows.md) that no bad-row object is lost. After 58,600 checkpoints with
 bad rows, that took 60 sequential pages, or on a file system two walks with a `stat` of every file. The aim was the cost of an early
-resume. **It is missed on a bucket.**
+resume. Ranges missed it on a bucket, so a long listing now follows the first steps.
 
 The digest reveals an incomplete listing, so a cheap one without any confirmation can come first: one `scandir`, or one concurrent
 range of steps per 800 objects. The old listing follows only after a mismatch. Every refusal is unchanged.
@@ -20,9 +20,11 @@ range of steps per 800 objects. The old listing follows only after a mismatch. E
 I expected one round trip. The client takes 0.6 to 0.9 CPU s. The rest is a wait for MinIO, which probably reads the whole directory
 for each range. S3 was not measured.
 
-No check of constant cost finds the loss of any one of N objects. The options that remain were not built:
+No check of constant cost finds the loss of any one of N objects. Two options remained:
 
 | Option | Drawback |
 |---|---|
-| List while the run trains, and hold back the first commit | The launch has fenced the previous run and delivered steps before it is refused. |
-| Merge every 1,000 objects into one | It removes the cause. But a merge that races with a takedown can write erased text again, and a job needs no permission to delete. |
+| **Above 2,400 objects, list after 10 s or at the first commit.** Chosen. | The launch has fenced the previous run and delivered steps before it is refused. No row depends on these objects, and it commits nothing. |
+| Merge every 1,000 objects into one. Not built. | It removes the cause. But a merge that races with a takedown can write erased text again, and a job needs no permission to delete. |
+
+A commit within those 10 s waits for the listing. `python -m benchmarks.hard_cases long-history` has [the figures](../docs/performance.md#hard-cases-at-a-launch).

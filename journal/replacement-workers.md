@@ -8,3 +8,7 @@ replacement. The same holds where each pod restarts by itself.
 
 The worker therefore logs the cause and the remedy at its first timer check after that answer, and keeps looking for a new rank 0.
 `test_replacement_logs_the_remedy_and_joins_the_next_launch` has the launch that an immediate error would refuse.
+
+A run that keeps taking steps without the rank is not about to be replaced, so waiting 15 minutes for it is wrong too. The answer names
+rank 0's step, and the worker raises once it has seen three different ones after `launch_error_seconds`. In a lock-step job, rank 0 is
+blocked, and the worker waits as before.

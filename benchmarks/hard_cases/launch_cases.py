@@ -84,7 +84,10 @@ def measure_long_history(runner: Runner) -> dict[str, dict]:
             map_requests(partial(open_prefix(prefix).put, file=b""), names, is_concurrent=True)
             job.create_checkpoint(2)  # Its record counts the new objects.
     launch = Launch(4, checkpoint_interval=0)
-    return {f"after {count}": job.run_launch(launch) for count, job in jobs.items()}
+    figures = {f"after {count}": job.run_launch(launch) for count, job in jobs.items()}
+    for job in jobs.values():
+        job.check_exactness()
+    return figures
 
 
 def _create_books(row_count: int, book_count: int, megabytes: int) -> Corpus:

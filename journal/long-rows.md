@@ -1,0 +1,31 @@
+# Long rows at a cursor
+
+## Problem
+
+A row is transformed whole, and a book of 10 MB stays at its cursor for 600 steps. Every resume, and every move of its split, spent 10 s on it
+again: the first step took 14.9 to 17.3 s, against about 3.6 s for the ordinary rows.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Transform only the rest of the text | A tokenizer's result for a suffix can differ, and the loader does not know which field is the text. |
+| Save all slow results, also ahead of the cursors | No checksum covers them. A refused launch with another tokenizer prefetches too, and the next launch would deliver its tokens. [The row cache](row-cache.md) delivered old tokens in that way. |
+| A few objects per split, overwritten in turn | It needs no deletion, but a tail divides a book among all splits, and their owners would not find it. |
+| The coordinator deletes passed rows at each commit | It costs every packed job a listing. |
+| **Save a row when a cursor enters it, under its checksum and step** | The checkpoint authenticates the tokens, so a stale, damaged or foreign object only costs time. The writers delete what the latest checkpoint has passed. |
+
+With the same job, the first step took 14.3 s where nothing was saved, and 5.2 s in the next resume, at a load average of 45.
+[The manual](../docs/performance.md#hard-cases-at-a-launch) has the repeated runs.
+
+## Wrong guesses and costs
+
+- I first looked up rows from 256 KiB on. On a saturated store, a lookup waited 1 to 1.5 s behind the first reads, to save a transform of 0.3 s. The limit is 1 MiB.
+- The checksum does not cover other fields. They are saved too, since Hugging Face tokenizers return `attention_mask`. The rest of a row thus keeps its earlier fields until `transform_version` changes.
+- The checkpoint location now holds tokens. A takedown deletes them all, and so does the next run with new exclusions, since the run before it could save an erased row again.
+
+## What remains
+
+A book that starts within the first steps of a resume still stalls it for its whole transform. Books of 100 MB were not measured.
