@@ -30,19 +30,23 @@ An elastic join takes 1.5 to 2.0 s, since its coordinator starts only after a se
 
 ## Fewer splits
 
-A resume makes 1.00 to 1.04 requests per split, and 2,048 take 2.9 s on the slow store. SPLITS
+A resume makes 1.00 to 1.04 requests per split, and 2,048 take 2.9 s on the slow store. On a loaded machine, `split_count=512` lost 3.2 s (3.0 to 4.3), and
+128 lost 2.0 s (1.8 to 2.3), of which 1.3 s were the join. **The default misses the aim of 2 s.**
 
 The default stays. It may not depend on the workers, and with fewer splits than workers, some transform nothing and every step needs the exchange.
 First steps that are stored together were [built before](row-cache.md), and put rows' text into every checkpoint location. I did not build them again.
 
 ## Packed resumes on an eighth of the store
 
-A static job makes 400 to 420 requests before its first step, which take 4.7 s of its 5.0 to 5.4. An elastic one makes about 510, after a join of 2.4 to 3.0 s.
+A static job makes 390 to 420 requests before its first step, which take about 4.6 s of its 5.0 to 5.4. An elastic one makes about 520, after a join of 2.4 to 3.0 s.
 With 12 workers, it also waited 7 to 10 s in later steps, in each of four runs, and with 16 in none. **I did not find the cause.**
 
 ## A checkpoint at every step
 
-CKPT
+With 64 pending checkpoints, a group commit holds 32, so its rate is at most 32 per commit. Up to 256 may now be pending while none is 2 s old, and their
+objects are written at once. **That gave no gain that I could measure with 4 static workers,** whose steps took 13.5 to 17.8 ms; they took 14.9 ms before, on a
+loaded machine. The groups stayed at about 32. There, the coordinator shares the trainer's GIL, and a profile has 4 ms of its CPU time in each step,
+which is the likely cause. A fifth of that was `check_state`, which is now cheaper; I did not measure that. An elastic job, whose coordinator is a process, took 8.5 to 12.0 ms.
 
 ## 8,192 workers
 

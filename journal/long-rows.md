@@ -3,7 +3,7 @@
 ## Problem
 
 A row is transformed whole, and a book of 10 MB stays at its cursor for 600 steps. Every resume, and every move of its split, spent 10 s on it
-again: the first step took 14.9 to 17.3 s, against about 3.6 s for the ordinary rows.
+again: the first step took 14.9 to 17.3 s.
 
 ## Options
 
