@@ -31,4 +31,4 @@ Steps take 14 to 16 ms, and 35 in 0.2, with three jobs on 20 cores. One thread a
 
 Steps took 0.81 to 0.92 s in three runs at a load of 100, and 0.51 in a static job. The pools of the workers grew at different times, so the late ones counted as slow and lost their splits, and each
 move stalled a job that had no lead. The usual speed is now the lowest of the last 15 s. With that, and 32 instead of 8 tasks that may wait for verdicts, one run took 0.52 s and moved nothing.
-Those pools still grew to eight processes where two suffice. The slow workers were measured before this change.
+Those pools still grew to eight processes where two suffice. The slow workers were measured before this change; one later run of `slow-worker-20` took 0.506 s.
