@@ -82,7 +82,7 @@ def _check_integers(values: Iterable[Any], data_type: Any) -> None:
     elif pa.types.is_nested(data_type) and hasattr(data_type, "value_type"):
         lists = (value for value in values if type(value) is list)
         _check_integers(chain.from_iterable(lists), data_type.value_type)
-    elif pa.types.is_integer(data_type):
+    elif pa.types.is_integer(data_type) and float in set(map(type, values := list(values))):
         floats = (value for value in values if type(value) is float)
         if not all(map(float.is_integer, floats)):
             raise ValueError(f"a value with a fraction does not fit the type {data_type}")
