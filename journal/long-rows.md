@@ -28,4 +28,5 @@ With the same job, the first step took 14.3 s where nothing was saved, and 5.2 s
 
 ## What remains
 
-A book that starts within the first steps of a resume still stalls it for its whole transform. Books of 100 MB were not measured.
+A book that starts within the first steps of a resume still stalls it for its whole transform. With books of 100 MB, two resumes
+had their first step after 4.4 and 5.6 s. The second then waited 101 s within ten steps, probably for such a book; I did not confirm that.
