@@ -42,6 +42,23 @@ step, which dropped the change for good. The second run now deletes such answers
 
 Listings are not used, since a stale one would drop a recorded change.
 
+**Two more** came from the independent check: an elastic launch continued a log that had passed a recorded step without the change, and a run that loaded
+a later position dropped a change that it had just answered. An answer now names its lineage.
+
+## Measurements
+
+`python -m benchmarks.live_weights --step-seconds 0.01`: one worker, local files, no transform, three alternated runs of each kind on a loaded machine.
+No peer was timed. The restart is a checkpoint and a new loader in the same process, which is its cheapest case.
+
+| Rows per source | Job | Seconds to the answer | Steps to the effect | Longest wait, ms | Restart, ms |
+|---|---|---|---|---|---|
+| 5,000 | Static | 0.5 to 0.8 | 222 to 235 | 0 to 2 | 85 to 106 |
+| 5,000 | Elastic | 0.8 to 1.0 | 430 to 587 | 1 to 2 | 668 to 993 |
+| 500,000 | Static | 0.5 | 214 to 217 | 1 | 100 to 162 |
+| 500,000 | Elastic | 0.8 | 547 to 619 | 3 to 5 | 707 to 753 |
+
+The delay of the effect is the prefetch depth, which is the price of this design. Of 4,000 simulated elastic schedules on 66d8c350, only seed 5603 failed.
+
 ## Open
 
 - A static run that loads a position while a change is pending starts a lineage there. No resume finds that lineage before its first checkpoint.
