@@ -28,7 +28,9 @@ and counts the samples in a collective call. Its timer could not do that: it fir
 In simulations of 30 minutes, 1.15 times was never named, and neither was any of 1,000 equal or nearly equal ranks.
 A lock-step job whose ranks wait in `backward` or for a CUDA stream has no such samples, and its slow rank stays unnamed.
 
-Before Python 3.11.9, `sys._current_frames` can deadlock if it starts a garbage collection, so the call disables that.
+**The first version crashed a trainer** with a segmentation fault, once in three runs of the test suite. It disabled garbage collection only for `sys._current_frames`.
+In Python 3.11, `f_back` can start a collection too, and if that releases the GIL, the sampled thread leaves the frame. The collector is now disabled for the whole walk.
+The stall message of release 0.2 had the same race.
 
 ## Cost
 

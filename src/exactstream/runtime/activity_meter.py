@@ -5,9 +5,12 @@ import gc
 import os
 import re
 import sys
+import threading
 import time
+import traceback
 from functools import lru_cache
-from types import CodeType, FrameType
+from itertools import islice
+from types import CodeType
 
 from exactstream.coordination.messages import Activity
 from exactstream.runtime.delivery_counters import DeliveryCounters
@@ -18,17 +21,30 @@ _EARLY_SAMPLE_SECONDS, _SAMPLE_SECONDS, _EARLY_SAMPLE_COUNT = 0.25, 1.0, 120
 _INSPECTED_FRAME_COUNT = 5
 _COLLECTIVE_NAME = re.compile(r"(?i)barrier|all_?(reduce|gather)|reduce_scatter|should_commit")
 _COLLECTIVE_PATH = re.compile(r"/(distributed_c10d|multihost_utils|testing/(barrier|quorum))\.py\Z")
+_collection_lock = threading.Lock()
+os.register_at_fork(  # A child would otherwise inherit the lock, and the disabled collector.
+    before=_collection_lock.acquire,
+    after_in_parent=_collection_lock.release,
+    after_in_child=_collection_lock.release,
+)
 
 
-def get_thread_frame(thread_id: int) -> FrameType | None:
-    """Before Python 3.11.9, a garbage collection inside `sys._current_frames` can deadlock."""
-    if is_guarded := sys.version_info < (3, 11, 9) and gc.isenabled():
-        gc.disable()
-    try:
-        return sys._current_frames().get(thread_id)
-    finally:
-        if is_guarded:
-            gc.enable()
+def read_thread_stack(thread_id: int, frame_count: int) -> list[tuple[CodeType, int]]:
+    """Return the code and line of another thread's innermost frames.
+
+    Python 3.11 can collect garbage while it creates a frame object. If a finalizer then releases
+    the GIL, that thread can leave the frame, and the interpreter crashes or deadlocks.
+    """
+    with _collection_lock:
+        if is_guarded := sys.version_info < (3, 12) and gc.isenabled():
+            gc.disable()
+        try:
+            frame = sys._current_frames().get(thread_id)
+            frames = islice(traceback.walk_stack(frame), frame_count) if frame else ()
+            return [(frame.f_code, line) for frame, line in frames]
+        finally:
+            if is_guarded:
+                gc.enable()
 
 
 @lru_cache(maxsize=1024)
@@ -83,12 +99,8 @@ class ActivityMeter:
     def is_in_collective(self) -> bool:
         if not self._counters.training_start_time:
             return False
-        frame = get_thread_frame(self._counters.consumer_thread_id)
-        for _ in range(_INSPECTED_FRAME_COUNT):
-            if frame and _is_collective(frame.f_code):
-                return True
-            frame = frame and frame.f_back
-        return False
+        stack = read_thread_stack(self._counters.consumer_thread_id, _INSPECTED_FRAME_COUNT)
+        return any(_is_collective(code) for code, _ in stack)
 
     def _read_totals(self, seconds: float, join_seconds: float) -> Activity:
         counters = self._counters

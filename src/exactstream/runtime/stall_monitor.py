@@ -2,15 +2,13 @@
 
 import threading
 import time
-import traceback
 from collections import Counter, deque
 from collections.abc import Callable, Sequence
-from itertools import islice
 from typing import NamedTuple
 
 from exactstream.metrics import Stall, StallCause
 from exactstream.pipeline.step_queue import UNPUBLISHED_SECONDS
-from exactstream.runtime.activity_meter import get_thread_frame
+from exactstream.runtime.activity_meter import read_thread_stack
 from exactstream.runtime.delivery import StepDelivery
 from exactstream.runtime.delivery_counters import DeliveryCounters
 from exactstream.runtime.lifecycle import RunLifecycle
@@ -86,9 +84,8 @@ class StallMonitor:
         limit = 2 * mean_seconds + _TRAINING_MARGIN_SECONDS if mean_seconds else _STARTUP_SECONDS
         if now - start_time < limit:
             return None
-        frame = get_thread_frame(delivery.consumer_thread_id)
-        frames = islice(traceback.walk_stack(frame), _STACK_FRAME_COUNT) if frame else ()
-        lines = (f"{f.f_code.co_filename}:{line} ({f.f_code.co_name})" for f, line in frames)
+        stack = read_thread_stack(delivery.consumer_thread_id, _STACK_FRAME_COUNT)
+        lines = (f"{code.co_filename}:{line} ({code.co_name})" for code, line in stack)
         return Stall("training", now - start_time, ", called from ".join(lines))
 
     def _sample_pipeline(self, monitors: Sequence[CallMonitor], start_time: float) -> None:
