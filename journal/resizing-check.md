@@ -6,7 +6,7 @@ learn the expected items.
 
 ```sh
 python -m tests.simulation --elastic                 # 100,000 schedules. --seed N [--verbose] replays one.
-python -m tests.promises.resizing OUTPUT --nodes     # Six jobs on MinIO. --nodes needs root.
+python -m tests.promises.resizing OUTPUT --nodes     # Ten jobs on MinIO. --nodes needs root.
 ```
 
 | | Simulator | Campaign |
@@ -29,6 +29,8 @@ The last column has the campaign's violation names. The simulator checks each ro
 | An owner that does not reproduce a logged item causes an error, and no wrong batch. | Only the simulator |
 | A row that fails on one machine is not bad. Bad rows are listed once, also after a rewind. | `bad_row_list`, `bad_row_count` |
 | A checkpoint needs every member, is complete or refused, and has the cursors of its step. | `partial_checkpoint`, `outcome`, `listing`, `checkpoint_fields` |
+| A checkpoint commits only after each member's `commit_after` future, also in a later group. | Only the campaign's `unsaved_model` |
+| A job with live weights equals one with those entries in its schedule, and each answer is the stored step. | `step_equality`, `weight_change` |
 | Each checkpoint gets an outcome, also across a change. | The simulator's liveness check, and the campaign's hang timeout |
 | Only the newest group commits. No survivor starts a group after a rollback or a newer launch. | `fence` |
 | Members that disagree start no group. | `disagreement` |
@@ -61,7 +63,7 @@ These are fixed, as are those under [Runs](#runs).
 
 ## Whether the checks can fail
 
-Each mutation was run on the first 100 or 300 schedules. `tests/promises/test_resizing.py` alters a real record in 14 ways.
+Each mutation was run on the first 100 or 300 schedules. `tests/promises/test_resizing.py` alters a real record in 16 ways.
 
 | Mutation | Failing schedules |
 |---|---|
@@ -108,6 +110,48 @@ A change of the protocol shifts the schedules, so a passing seed proves little, 
 
 The bound on an outcome's delay is 4 s again. A member pinged a replaced coordinator only every 2 s, and not after other traffic; it now does every 0.5 s.
 An owner with another transform could hang or raise `IndexError` at a logged phase. It now raises `TransformError` itself.
+
+## The second check
+
+A second independent tester checked the features since 38d77b09. The resizing campaign gained three jobs with live weights, which request
+a change up to 1.3 s before a fault. A throwaway script, which is not in the repository, ran **mixed jobs** on MinIO:
+
+- Each has up to seven launches of 1 to 3 processes, static or elastic, with 1 to 10 sources. It uses rows, a `TableTransform`, or packing with each
+  `overlong_rows`, payloads and long rows. Some train during a build that is killed and repeated.
+- A launch may get HTTP 503, a slow link on one rank, a resize with a rewind and weight changes, and is then killed. A rollback, a skip, a resume from
+  `next_position`, another transform or a takedown may follow.
+- Each row and token must occur once, with its payload, as the generator says. Unless a skip or a change of the rows allows another order,
+  the kept steps must also equal those of one worker with the weights in its schedule.
+
+| Check | Commit | Size | Result |
+|---|---|---|---|
+| Resizing campaign, `--nodes --seed 9201` | **1d2289ee** | 10 jobs, 253 faults, 466 groups, 45,587 batches, 2,252 checkpoints, 31 weight changes | No violation |
+| Static campaign, `--balanced --seed 9202` | **1d2289ee** | 8 jobs, 115 faults, 73,361 batches, 2,487 checkpoints | No violation |
+| Mixed jobs | **1d2289ee** | 14 jobs, 68 kills, 41 resizes, 77 weight changes, 4 takedowns | No violation; 9 were compared with one worker |
+| Resizing campaign, seed 9104 | 84822b5d | 4 jobs, 88 faults, 16,430 batches, 28 weight changes | No violation |
+| Mixed jobs | 84822b5d | 74 jobs, 397 kills, 406 weight changes | 1 differs: the abandoned branch below |
+| Resizing campaign, seeds 9101 and 9103 | 05b0c2ca | 10 jobs, 211 faults, 49,306 batches | 2 fail: the skip below, and an error of the checker |
+| Static campaign, seed 9102 | 05b0c2ca | 8 jobs, 114 faults, 121,206 batches | No violation |
+| Mixed jobs | 05b0c2ca to 1eb21550 | 78 jobs, 420 kills | 15 fail, as below |
+
+No job lost or repeated a row. Of the 15, two lost a weight change, two had a refused position, and four had a skip or a rollback beside live weights.
+Three loaded a position with another elastic batch size, which the manual forbids. Two were errors of the script. Two looked like hangs, and were
+waits for a store with 4 s per request; one trace has consecutive reads of 800 bytes, one at a time, and `status` had a stall of 75 s.
+
+| Finding | State |
+|---|---|
+| **Lost weight change.** An elastic launch after a killed static run continued a step log that lacked the answered change. | Fixed; see [live weights](live-weights.md) |
+| **Lost weight change.** A run answered a waiting request, and `load_state_dict` then moved it past that step. | Fixed: it gets a new step. |
+| **Wrong value.** A `TableTransform` with an integer column delivered 1.5 as 1. | Fixed: the row is bad. Converting Python rows takes 1.5 times as long with one integer column, and 2.6 times with lists of integers. |
+| A schedule that stated the job's live weights was refused as rewriting consumed steps. | Fixed |
+| A process that was older than a root bundle started a new job on the build before a rebuild. | Limited to 1.5 s. Takedowns were always noticed. |
+| A run that loads a position while a change is pending has positions that no resume accepts before its first checkpoint. | Open, with an `xfail` test |
+| With live weights, a skip also gives later steps other rows. | The manual now says so. The campaign has no skips in such jobs, and no changes after a rollback. |
+| A return to an abandoned branch that has passed a change's step omits that change. | The manual now says so. It has no test. |
+| The checker added skipped steps in a set's order, so 511 and 512 gave a false `gap`. | Fixed |
+
+The tester wrote the first three fixes. Not covered: a `commit_after` future that fails in a later group, the rate that the rate control reaches, whether
+a peer served a slow rank's reads (only the rows were checked), more than 7 workers, and a static campaign without `--balanced`.
 
 ## Not covered
 
