@@ -22,11 +22,15 @@ _INSPECTED_FRAME_COUNT = 5
 _COLLECTIVE_NAME = re.compile(r"(?i)barrier|all_?(reduce|gather)|reduce_scatter|should_commit")
 _COLLECTIVE_PATH = re.compile(r"/(distributed_c10d|multihost_utils|testing/(barrier|quorum))\.py\Z")
 _collection_lock = threading.Lock()
-os.register_at_fork(  # A child would otherwise inherit the lock, and the disabled collector.
-    before=_collection_lock.acquire,
-    after_in_parent=_collection_lock.release,
-    after_in_child=_collection_lock.release,
-)
+
+
+def _replace_lock() -> None:
+    """Acquiring the lock before a fork instead would deadlock with that of `ipc.child_process`."""
+    global _collection_lock
+    _collection_lock = threading.Lock()
+
+
+os.register_at_fork(after_in_child=_replace_lock)
 
 
 def read_thread_stack(thread_id: int, frame_count: int) -> list[tuple[CodeType, int]]:
