@@ -49,7 +49,8 @@ class Throttle:
 
     def wait_for_admission(self, closed: threading.Event, *, is_blocking: bool) -> None:
         """Return when a request may start. Raise `TransientError` if that takes long."""
-        deadline = time.monotonic() + MAX_BACKOFF_SECONDS
+        # One interval always fits, so that no read times out without asking a recovered store.
+        deadline = time.monotonic() + MAX_BACKOFF_SECONDS + 1.5 * self._interval_seconds
         while seconds := self.admit_request(time.monotonic(), is_blocking=is_blocking):
             if time.monotonic() + seconds > deadline or closed.wait(min(seconds, _POLL_SECONDS)):
                 raise TransientError("HTTP 429 or 503, for the previous requests")
