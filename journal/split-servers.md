@@ -45,3 +45,9 @@ during the launch, all new pipelines had reported after 1.4 s, and the samples h
   Each finished call woke it while the pool was full, and each wakeup raised its demand by another task. Rows are taken queue by queue,
   so the first round waited for the last. With that one line fixed, three runs lost 0.10 to 0.12 s.
 - **A forced move before the first reports** restarted every pipeline at item 0, twice. It now waits for those reports.
+
+## A server that gets too little work
+
+In one run of the whole suite at 9661e499, `test_group_outlasts_a_pause_a_departure_and_a_kill_of_servers` failed at its first wait: the new server had not
+transformed 300 rows after about 50 s. The test passed in the other runs of that day. **The cause is unknown.** One untested guess is that a slow start lowers the
+server's capacity, which doubles again only every five minutes. The test is unchanged, so it can fail again.

@@ -57,36 +57,26 @@ def start_server(job, tmp_path):
         yield start
 
 
-class IdleServerError(Exception):
-    """A running server has transformed too few rows."""
-
-
-may_leave_server_idle = pytest.mark.xfail(
-    strict=False, raises=IdleServerError, reason="a new server sometimes gets no work under load"
-)
-
-
 def count_rows(path):
     return path.stat().st_size if path.exists() else 0
 
 
-def train_until(job, predicate, error_type=AssertionError):
+def train_until(job, predicate):
     """Each step takes longer, so that a slow machine does not reach the end of the data."""
     for step_count in range(100):
         if predicate():
             return
         job.train(2)
         time.sleep(0.01 * step_count)
-    raise error_type("the condition stayed false")
+    raise AssertionError("the condition stayed false")
 
 
 def train_on_server(job, path):
     """Return once batches come from that server."""
     row_count = count_rows(path)
-    train_until(job, lambda: count_rows(path) > row_count + 300, IdleServerError)
+    train_until(job, lambda: count_rows(path) > row_count + 300)
 
 
-@may_leave_server_idle
 def test_group_outlasts_a_pause_a_departure_and_a_kill_of_servers(job, start_server, tmp_path):
     first = start_server("first")
     train_on_server(job, tmp_path / "first")
@@ -103,7 +93,6 @@ def test_group_outlasts_a_pause_a_departure_and_a_kill_of_servers(job, start_ser
     job.train()
 
 
-@may_leave_server_idle
 def test_server_follows_a_new_coordinator_and_ends_with_the_data(job, start_server, tmp_path):
     server = start_server("server")
     train_on_server(job, tmp_path / "server")
