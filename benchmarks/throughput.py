@@ -86,9 +86,8 @@ def run_case(workspace: Workspace, case: Case, cores: list[int]) -> dict[str, li
     measure = partial(measure_row_rate, workspace, case, cores)
     names = [*(version.name for version in workspace.versions), "roofline"]
     candidates = {name: partial(measure, name, {}) for name in names}
-    for name in ("factory", "tables"):
-        if case.has_filter or name == "tables":
-            candidates[name] = partial(measure, "exactstream", {"setting": name})
+    if case.has_filter:
+        candidates["factory"] = partial(measure, "exactstream", {"is_factory": True})
     if workspace.includes_peers:
         settings = list_peer_settings(case)
         trial_rates = [measure(*setting) for setting in settings]
@@ -102,7 +101,7 @@ def run_case(workspace: Workspace, case: Case, cores: list[int]) -> dict[str, li
 
 
 def print_rates(workspace: Workspace, cases: list[Case], results: list[dict]) -> None:
-    names = [*(version.name for version in workspace.versions), "roofline", "factory", "tables"]
+    names = [*(version.name for version in workspace.versions), "roofline", "factory"]
     rows, ratios = [], []
     for case, rates in zip(cases, results, strict=True):
         rows.append(
@@ -110,15 +109,15 @@ def print_rates(workspace: Workspace, cases: list[Case], results: list[dict]) ->
         )
         if workspace.includes_peers:
             peer_name, peer_rates = rates.popitem()
-            own = [rates[name] for name in ("exactstream", "factory", "tables") if name in rates]
+            own = [rates[name] for name in ("exactstream", "factory") if name in rates]
             default_ratio, *others = (divide_medians(values, peer_rates) for values in own)
-            ratios.append((default_ratio, max(default_ratio, *others)))
+            ratios.append((default_ratio, max([default_ratio, *others])))
             rows[-1] += [f"{peer_name} {format_range(peer_rates, 1e3)}"]
             rows[-1] += [f"{ratio:.2f}x" for ratio in ratios[-1]]
     if ratios:
         means = [f"{geometric_mean(column):.2f}x" for column in zip(*ratios, strict=True)]
         rows.append(["Geometric mean", *[""] * (len(names) + 1), *means])
-        names += ["Fastest peer", "Ratio", "With our best setting"]
+        names += ["Fastest peer", "Ratio", "With a factory"]
     print_table("Thousand rows per CPU second, on one core", ["Files", *names], rows)
 
 

@@ -5,6 +5,19 @@
 Throughput was about that of the best peer, and far lower with a transform. The target is twice the peer's, with no case below it. Pickling each result, and the
 fork for plain callables, had made a short row with a transform cost 28 µs instead of 0.2's 19, at a load of 50.
 
+## Decision: removed before its release
+
+`TableTransform` was in the package from 63ccca2a to ce95a865. Its last chance was a realistic use: the GPT-2 tokenizer on batches of rows of 500 B, padded to 128 tokens,
+and a consumer that takes one NumPy matrix a step. [The experiment](../experiments/README.md) alternated both three times at a load of 20 to 70, with equal tokens:
+
+| CPU µs a row | All processes | The trainer |
+|---|---|---|
+| `TransformFactory` with `batch_size=256` | 304, 328, 353 | 21, 25, 27 |
+| `TableTransform` | 316, 290, 316 | 11, 5, 6 |
+
+The tokenizer takes nine tenths of either, and the totals overlap. The trainer saves about 4 ms a step of 256 rows, partly in its prefetch thread. That does not pay for 450 lines,
+a second path through the row processor and a public class that has already had one wrong answer (1.5 delivered as 1).
+
 ## The batched path
 
 A `TableTransform` is a row transform with a fast path. Calling it with a row defines the result, and the fast path only accepts rows. A row that does not fit
@@ -17,8 +30,8 @@ the schema, is masked, or is found by bisection after an exception takes the usu
 | Strings of Arrow and Parquet files | A list view over the blocks' addresses, after a check of its bounds: 0.68 µs | Joining slices: 1.48 µs |
 | A step | A slice of its task's table if the rows are consecutive: 10% faster | Always `take` |
 
-**It gained nothing on the benchmark,** whose consumer converts every value to Python, as it does for the peers. [The manual](../docs/performance.md#throughput) has each case.
-Tables reach 0.82 of the rows' speed without a transform, and 0.78 and 0.94 of a factory's with one. A consumer that stays in Arrow, and a function that does real work, were not measured.
+**It gained nothing on the benchmark,** whose consumer converts every value to Python, as it does for the peers.
+Tables reach 0.82 of the rows' speed without a transform, and 0.78 and 0.94 of a factory's with one.
 The geometric mean is 0.83 of the best peer's, where 0.2 has 0.85 in the same runs. Without a transform, the speed is 1.05 of 0.2's.
 
 ## What stands in the way

@@ -18,7 +18,3 @@ def is_good_row(row: dict) -> bool:
 
 def create_row_filter():
     return reject_bad_row
-
-
-def create_table_filter():
-    return lambda table: (table, is_bad_row(table["uid"].to_numpy()))

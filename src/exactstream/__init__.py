@@ -44,7 +44,6 @@ _LAZY_MODULES = {
     "takedown": ("remove_copies", "remove_file_copies"),
     "transform.caller": ("RowContext",),
     "transform.factory": ("TransformFactory",),
-    "transform.table_transform": ("TableTransform",),
 }
 
 if TYPE_CHECKING:
@@ -82,7 +81,6 @@ if TYPE_CHECKING:
     from exactstream.takedown import remove_copies, remove_file_copies
     from exactstream.transform.caller import RowContext
     from exactstream.transform.factory import TransformFactory
-    from exactstream.transform.table_transform import TableTransform
 else:
 
     def __getattr__(name: str) -> object:
@@ -120,7 +118,6 @@ __all__ = [
     "Source",
     "Stall",
     "StorageOptions",
-    "TableTransform",
     "TimeoutOptions",
     "TokenFileOptions",
     "TooManyBadRowsError",

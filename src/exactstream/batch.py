@@ -86,14 +86,12 @@ class BatchFormat(NamedTuple):
         microbatch_size: That of its `MicrobatchCollator`.
         shift_labels: That of its `PackedCollator`, or None without one.
         padding_item: Stands in for an empty microbatch. It is set with `balance` and packing.
-        schema: The `result_schema` of its `TableTransform`.
     """
 
     balance: BalanceOptions | None
     microbatch_size: int | None
     shift_labels: bool | None
     padding_item: PackedSequence | None
-    schema: Any = None
 
     @classmethod
     def from_arguments(
@@ -147,6 +145,7 @@ class Batch:
     """One rank's share of a global step. It is empty if the rank has no share.
 
     Attributes:
+        rows: The transform's results, or `PackedSequence` objects when packing.
         step: The zero-based number of the step. It continues across epochs.
         epoch: The zero-based epoch. It stays 0 in a mixture; see `source_epochs`.
         global_row_count: The entries of `rows` on all ranks, by which to scale the loss.
@@ -167,6 +166,7 @@ class Batch:
         boundary_reference: object,
         get_position: Callable[[StepBoundary], dict[str, Any]] | None = None,
     ) -> None:
+        self.rows = step.items
         self.step = step.step
         self.epoch = step.epoch
         self.global_row_count = step.summary.item_count if step.summary else step.global_item_count
@@ -183,7 +183,7 @@ class Batch:
         self._owner = owner
 
     def __repr__(self) -> str:
-        return f"Batch(step={self.step}, epoch={self.epoch}, row_count={len(self._step.rows)})"
+        return f"Batch(step={self.step}, epoch={self.epoch}, row_count={len(self.rows)})"
 
     @property
     def next_position(self) -> dict[str, Any] | None:
@@ -196,27 +196,6 @@ class Batch:
                 `elastic=True`, reading it waits for the step log, which is usually far ahead.
         """
         return self._get_position.function(self._boundary) if self._get_position else None
-
-    @cached_property
-    def rows(self) -> list[Any]:
-        """The transform's results, or `PackedSequence` objects when packing."""
-        return self._step.items
-
-    @cached_property
-    def table(self) -> Any:
-        """The rows as a `pyarrow.Table`.
-
-        Raises:
-            ConfigurationError: The loader packs, or its `transform` is no `TableTransform`.
-        """
-        if self._format.schema is None:
-            raise ConfigurationError(
-                "only a loader with a TableTransform and no packing has tables"
-            )
-        from exactstream.formats.tables import convert_rows
-
-        chunk = self._step.chunk
-        return chunk.table if chunk else convert_rows(self.rows, self._format.schema)
 
     @cached_property
     def row_ids(self) -> list[int]:

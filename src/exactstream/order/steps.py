@@ -66,7 +66,6 @@ class Step:
         slots: The int64 slot of each item.
         is_even: Whether the ranks' item counts differ by at most one.
         item_numbers, item_checksums: Their int64 values, in a pipeline of an elastic job.
-        chunk: The `TableChunk` of a `TableTransform`. Each of `rows` is then None.
         summary, microbatch_offsets, fragment_indices: Set by `replace_items`.
     """
 
@@ -88,19 +87,15 @@ class Step:
     summary: StepSummary | None = None
     microbatch_offsets: Sequence[int] = ()
     fragment_indices: Sequence[int] = ()
-    chunk: Any = None
     _sequences: list[Any] | None = None
 
     @property
     def items(self) -> list[Any]:
         """The rows, or a `PackedSequence` per sequence, which the first access creates."""
+        if isinstance(self.rows, list):
+            return self.rows
         if self._sequences is None:
-            if self.chunk:
-                self._sequences = self.chunk.table.to_pylist()
-            elif isinstance(self.rows, list):
-                return self.rows
-            else:
-                self._sequences = self.rows.list_sequences()
+            self._sequences = self.rows.list_sequences()
         return self._sequences
 
     @property
@@ -131,7 +126,7 @@ class Step:
 
         `keys` has a row of slot and fragment index for each.
         """
-        self.rows, self.ids, self.chunk, self._sequences = items, ids, None, None
+        self.rows, self.ids, self._sequences = items, ids, None
         self.slots, self.fragment_indices = keys[:, 0].tobytes(), keys[:, 1].tolist()
         self.summary, self.microbatch_offsets = summary, microbatch_offsets
         self.max_rank_item_count = summary.max_rank_item_count

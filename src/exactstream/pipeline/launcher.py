@@ -86,9 +86,8 @@ class PipelineLauncher:
         self._pillow_settings = read_pillow_settings()
         process_count = options.transform.process_count
         is_supported = sys.platform == "linux" and process_count != 0
-        has_functions = caller is not None and bool(caller.list_functions())
-        self._uses_process = is_supported and (has_functions or replica_count > 1)
-        if caller and (self._uses_process or process_count):
+        self._uses_process = is_supported and (caller is not None or replica_count > 1)
+        if caller and (is_supported or process_count):
             self._pickled_caller = pickle_factories(caller) or b""
         has_small_pickle = 0 < len(self._pickled_caller) <= _MAX_RESIDENT_PICKLE_BYTES
         self._can_grow = options.transform.is_pool_automatic and has_small_pickle

@@ -11,7 +11,7 @@ from contextlib import suppress
 from functools import partial
 from itertools import islice
 from queue import Empty, SimpleQueue
-from typing import Any, NamedTuple, Protocol, cast
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 
@@ -52,7 +52,6 @@ from exactstream.threads import DaemonThreadPool
 from exactstream.transform.bad_rows import BadRowRecorder
 from exactstream.transform.executor import TransformPool
 from exactstream.transform.probe_queue import ProbeQueue
-from exactstream.transform.results import load_result
 
 _STATUS_SECONDS = 0.05  # The interval of status updates while the thread is busy.
 _BLOCKED_SECONDS = 0.5  # Twice the intended duration of a task.
@@ -358,13 +357,6 @@ class Pipeline:
             if self._processor.long_rows:
                 self._processor.long_rows.save_started_rows(step.boundary)
             item_count = len(step.rows)
-            if (tables := self.settings.tables) and item_count:
-                from exactstream.formats.tables import gather_rows
-
-                step.chunk = gather_rows(
-                    cast(list[Any], step.rows), tables.result_schema, load_result
-                )
-                step.rows = [None] * item_count
             byte_count = int(item_count * item_bytes)
             self._unreleased_steps.append((step.boundary, step.global_item_count))
             self._item_count += item_count

@@ -6,14 +6,13 @@ from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import chain
 from typing import Any
 
 import numpy as np
 
 from exactstream.errors import TransformError
 from exactstream.formats.images import has_decoded_images, load_images
-from exactstream.formats.row_table import CODEC, RowTable, create_object_array, map_values
+from exactstream.formats.row_table import CODEC, create_object_array, map_values
 from exactstream.formats.token_blocks import TokenLayout, locate_tokens, remove_separator
 from exactstream.order.buffers import SkippedRows
 from exactstream.order.events import (
@@ -115,16 +114,6 @@ class _DividedRow:
     is_filtered: bool
 
 
-def _decode_table(rows: RowTable, schema: Any) -> Any:
-    """Return a `TableChunk` if the rows' only codec can create one without Python values."""
-    from exactstream.formats.tables import TableChunk
-
-    if rows.row_count and rows.has_runs(CODEC, np.array([rows.row_count])):
-        decode_table = getattr(rows[CODEC][0], "decode_table", None)
-        return decode_table and TableChunk(decode_table(rows, schema))
-    return None
-
-
 class RowProcessor:
     """Runs a scheduler's tasks in order. Only the prefetch thread calls it.
 
@@ -190,7 +179,6 @@ class RowProcessor:
             self.long_rows = LongRows(pipeline, scheduler.sequencer)
         self._needs_confirmation = pipeline.has_peers
         self._lists_as_numpy = pipeline.lists_as_numpy
-        self._tables = pipeline.tables
         self._source_row_counts = np.zeros(len(names), np.int64)
         # By source and row ID. The value is None until the first part's task has finished.
         self._divided_rows: dict[tuple[int, int], _DividedRow | None] = {}
@@ -231,20 +219,15 @@ class RowProcessor:
             started.saved_tokens = {started.offsets.item(i): saved[i] for i in saved}
             started.offsets = np.delete(started.offsets, list(saved))
             rows = [row for index, row in enumerate(rows) if index not in saved]
-        if isinstance(rows, list) and rows and self._tables:
-            rows = self._convert_rows(started, rows, self._tables.schema)
-        if pool is None or not rows or (self._tables and not self._tables.has_function):
-            started.results.append((rows if isinstance(rows, list) else [rows], {}))
+        if pool is None or not rows:
+            started.results.append((rows, {}))
+        elif not pool.size:
+            started.results.append(pool.run_task(self._create_call(started, rows, started.offsets)))
         else:
-            offsets = started.offsets[: len(rows)]
-            size = len(rows) // (pool.size * _CALLS_PER_EXECUTOR or 1)
-            size = min(size, _MAX_CALL_ROWS) if pool.size and not self._tables else size
+            size = min(len(rows) // (pool.size * _CALLS_PER_EXECUTOR), _MAX_CALL_ROWS)
             size = max(size, pool.options.batch_size or 1)
             for part in (slice(start, start + size) for start in range(0, len(rows), size)):
-                call = self._create_call(started, rows[part], offsets[part])
-                if not pool.size:
-                    started.results.append(pool.run_task(call))
-                    continue
+                call = self._create_call(started, rows[part], started.offsets[part])
                 started.results.append(future := pool.submit_task(call, started.call_seconds))
                 if notify:
                     future.add_done_callback(notify)
@@ -287,7 +270,7 @@ class RowProcessor:
             f"resume. In source {source!r}, {describe_failure(bad_row, failure)}"
         )
 
-    def _decode_rows(self, task: RowTask) -> tuple[_StartedTask, Any]:
+    def _decode_rows(self, task: RowTask) -> tuple[_StartedTask, list[Any]]:
         """Return the rows that decode, except for excluded ones and repeats of a divided row."""
         is_decoded, stored_tokens = np.ones(len(task.row_ids), bool), None
         is_decoded[task.excluded_offsets] = False
@@ -303,10 +286,7 @@ class RowProcessor:
         if not self._settings.packing and len(offsets) > len(task.counts):
             offsets = (order := task.list_delivery_order())[is_decoded[order]]
         started = _StartedTask(task, offsets, stored_tokens=stored_tokens)
-        stored_rows = task.rows.take_rows(offsets)
-        if self._tables and (chunk := _decode_table(stored_rows, self._tables.schema)):
-            return started, chunk
-        rows, errors = stored_rows.decode_rows()
+        rows, errors = task.rows.take_rows(offsets).decode_rows()
         if self._checks_images and has_decoded_images():
             indices = np.flatnonzero(self._delivers_decoded_rows[task.source_indices[offsets]])
             _, image_errors = map_values(load_images, (rows[index] or {} for index in indices))
@@ -318,15 +298,9 @@ class RowProcessor:
                 del rows[index]
         return started, rows
 
-    def _convert_rows(self, started: _StartedTask, rows: list[Any], schema: Any) -> Any:
-        """Return a chunk of the rows that fit `schema`. The others move to the end of `offsets`."""
-        from exactstream.formats.tables import convert_valid_rows
-
-        chunk, is_valid = convert_valid_rows(rows, schema)
-        started.offsets = started.offsets[(~is_valid).argsort(kind="stable")]
-        return chunk
-
-    def _create_call(self, started: _StartedTask, rows: Any, offsets: IntArray) -> TransformTask:
+    def _create_call(
+        self, started: _StartedTask, rows: list[Any], offsets: IntArray
+    ) -> TransformTask:
         contexts: list[RowContext] | None = None
         sources, row_ids = started.task.source_indices[offsets], started.task.row_ids[offsets]
         if self._pool and self._pool.options.with_context:
@@ -362,12 +336,7 @@ class RowProcessor:
             failures |= {
                 started.offsets.item(len(results) + i): f for i, f in part_failures.items()
             }
-            if self._tables:
-                part = list(chain.from_iterable(chunk.list_rows() for chunk in part))
-            results += part
-        for offset in started.offsets[len(results) :].tolist():  # They do not fit a table's schema.
-            failures[offset] = Failure(FailureKind.BATCH)
-            results.append(None)
+            results = results + part if results else part
         if self._pool and self._pool.size:
             started.seconds = max(started.seconds, sum(started.call_seconds) / self._pool.size)
         sample = [value for value in results if value is not None] if self._has_filters else results

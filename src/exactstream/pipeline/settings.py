@@ -3,7 +3,7 @@
 import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from msgspec import structs
 
@@ -12,14 +12,6 @@ from exactstream.options import PrefetchOptions
 from exactstream.order.batch_sizes import apply_targets
 from exactstream.order.ownership import get_owned_splits
 from exactstream.order.state import JobSettings
-
-
-class TableSettings(NamedTuple):
-    """Those of a `TableTransform` that gets all rows of the job."""
-
-    schema: Any
-    result_schema: Any
-    has_function: bool
 
 
 @dataclass(frozen=True)
@@ -39,7 +31,6 @@ class PipelineSettings:
     starting_split_count: int = 0  # As in `Grant`.
     first_item_number: int | None = None  # The position of its state, if it sends `SlotReport`s.
     checkpoint_location: str = field(default="", repr=False)  # If it may write. See `LongRows`.
-    tables: TableSettings | None = None
 
     @property
     def has_peers(self) -> bool:

@@ -144,8 +144,7 @@ class StepQueue(ABC):
         return dict(zip(self._source_names, map(int, self._taken[2].token_counts), strict=False))
 
     def add_step(self, entry: PrefetchedStep) -> None:
-        if not entry.step.chunk:
-            _ = entry.step.items  # Otherwise `next()` creates the packed sequences.
+        _ = entry.step.items  # Otherwise `next()` creates the packed sequences.
         entry = self._stage.add_step(entry)
         self._added_step_count += 1
         if (entries := self._get_open_entries()) is not None:

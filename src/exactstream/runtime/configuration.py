@@ -36,14 +36,12 @@ from exactstream.order.state import (
     SourceSettings,
 )
 from exactstream.order.token_rows import convert_token_ids
-from exactstream.pipeline.settings import TableSettings
 from exactstream.runtime.environment import detect_rank
 from exactstream.runtime.replaced_indexes import set_first_partition
 from exactstream.runtime.shared_roots import read_shared_roots
 from exactstream.storage import Location, Store
 from exactstream.threads import map_requests
 from exactstream.transform.caller import TransformCaller
-from exactstream.transform.table_transform import TableTransform
 from exactstream.validation import (
     check_epoch_count,
     check_integer,
@@ -324,21 +322,7 @@ def create_transform_caller(
         return None
     if not (transform is None or callable(transform)):
         raise ConfigurationError(f"transform must be callable, got {transform!r}")
-    transforms = [transform, *(function for _, function in functions.values())]
-    if options.batch_size and any(isinstance(value, TableTransform) for value in transforms):
-        raise ConfigurationError(
-            f"a TableTransform gets tables of any size, so omit batch_size={options.batch_size}"
-        )
     convert_result: Callable[[Any], Any] | None = convert_token_ids if packing else None
     if packing and packing.payload_fields:
         convert_result = partial(convert_row, sorted(packing.payload_fields))
     return TransformCaller(transform, options.batch_size, convert_result, functions)
-
-
-def describe_tables(caller: TransformCaller | None) -> TableSettings | None:
-    """Packing and the functions of sources need a call for each row."""
-    if not (caller and isinstance(transform := caller.function, TableTransform)):
-        return None
-    if caller.source_functions or caller.convert_result:
-        return None
-    return TableSettings(transform.schema, transform.result_schema, transform.function is not None)

@@ -24,7 +24,6 @@ from exactstream.runtime import configuration
 from exactstream.runtime.balance import create_padding_item, describe_balance
 from exactstream.runtime.corpora import describe_corpora
 from exactstream.storage import Location, open_store
-from exactstream.transform.table_transform import TableTransform
 from exactstream.validation import check_integer
 
 
@@ -115,13 +114,10 @@ class LoaderResources:
                 topology.replica_count,
                 first_item_number=0 if saves_checkpoints else None,
                 checkpoint_location=writable_store.unredacted_location if writable_store else "",
-                tables=configuration.describe_tables(caller),
             )
             self.batch_format = BatchFormat.from_arguments(
                 collate, balance, create_padding_item(balance, job.packing)
             )
-            if isinstance(transform, TableTransform) and not job.packing:
-                self.batch_format = self.batch_format._replace(schema=transform.result_schema)
             self.collator = Collator(collate, self.batch_format) if collate else None
             self.close = cleanup.pop_all().close
 

@@ -4,7 +4,6 @@ import pickle
 import sys
 import traceback
 from collections.abc import Callable, Collection, Sequence
-from copy import copy
 from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple
 
@@ -26,7 +25,6 @@ from exactstream.transform.results import (
     ResultPickler,
     unpickle_result,
 )
-from exactstream.transform.table_transform import TableTransform
 
 LOADING_INDEX = -1  # The row index in `progress` while the transform is unpickled or created.
 _MAX_TRACEBACK_COUNT = 256
@@ -70,7 +68,7 @@ class RowKeys(NamedTuple):
 
 
 class TransformTask(NamedTuple):
-    rows: Any  # A list, or a `TableChunk`. The result then has consecutive chunks, and no values.
+    rows: list[Any]
     contexts: list[RowContext] | None
     describe_row: Callable[[int], str]
     is_unbatched: bool = False  # Whether a batched transform gets one row per call.
@@ -122,7 +120,6 @@ class TransformCaller:
     def list_functions(self) -> list[RowFunction]:
         """Return every filter and transform, as the user has passed it."""
         functions = [self.function, *(f for pair in self.source_functions.values() for f in pair)]
-        functions = [f.function if isinstance(f, TableTransform) else f for f in functions]
         return [function for function in functions if function is not None]
 
     def copy_for_thread(self, *, returns_pickles: bool) -> "TransformCaller":
@@ -138,8 +135,7 @@ class TransformCaller:
         """Return a value per row, and the failures by index. `progress[0]` is the current index."""
         if sum(1 for _ in traceback.walk_stack(sys._getframe())) < _STACK_DEPTH:
             return self.transform_rows(task, progress)
-        if not isinstance(rows := task.rows, list):
-            return self._call_table_transform(task, progress)
+        rows = task.rows
         call = _Call(
             rows, task.contexts, task, progress, [None] * len(rows), {}, self._create_copier(task)
         )
@@ -162,9 +158,6 @@ class TransformCaller:
         return predicate, self.function if function is None else function
 
     def _resolve_function(self, function: RowFunction, progress: memoryview) -> RowFunction:
-        if isinstance(function, TableTransform) and isinstance(function.function, TransformFactory):
-            function = copy(function)
-            vars(function)["function"] = self._resolve_function(function.function, progress)  # type: ignore[arg-type]
         if not isinstance(function, TransformFactory):
             return function
         if function not in self._created_functions:
@@ -246,30 +239,6 @@ class TransformCaller:
                 except Exception as error:
                     failures[index] = self._describe_error(error)
             del results
-
-    def _call_table_transform(self, task: TransformTask, progress: memoryview) -> TransformResult:
-        """Only accept rows. A call with the row alone decides about each of the others."""
-        from exactstream.formats.tables import TableChunk, bisect_failures, copy_table
-
-        transform: Any = self.function and self._resolve_function(self.function, progress)
-        failed_indices: list[int] = []
-
-        def transform_range(start: int, stop: int) -> TableChunk:
-            progress[0], contexts = start, task.contexts and task.contexts[start:stop]
-            try:
-                table, indices = transform.transform_table(task.rows.table[start:stop], contexts)
-            except ResultError:
-                raise
-            except BaseException:
-                return TableChunk(None, stop - start)
-            failed_indices.extend(start + index for index in indices)
-            return copy_table(table)
-
-        chunks, start = list(bisect_failures(transform_range, 0, len(task.rows))), 0
-        for chunk in chunks:
-            failed_indices += [start] * (chunk.table is None)
-            start += len(chunk)
-        return chunks, dict.fromkeys(failed_indices, Failure(FailureKind.BATCH))
 
     def _create_copier(self, task: TransformTask) -> Callable[[Any], Any]:
         """Return what copies or converts a result, before a call that could reuse its buffers."""

@@ -145,37 +145,6 @@ class ColumnarCodec:
             results[index] = None
         return results, errors
 
-    def decode_table(self, rows: RowTable, schema: "pa.Schema") -> "pa.Table | None":
-        """Return None unless all columns have the types in `schema`, and only valid values."""
-        import pyarrow as pa
-
-        from exactstream.formats.tables import gather_bytes
-
-        arrays = {}
-        byte_types = {
-            _STRING: (pa.string(), pa.large_string()),
-            ColumnKind.BINARY: (pa.binary(), pa.large_binary()),
-        }
-        if sorted(self.names) != sorted(schema.names):
-            return None
-        for key, column, (kind, has_nulls) in self._columns:
-            data_type, array = schema.field(column.name).type, None
-            if kind is _NUMBER and data_type == pa.from_numpy_dtype(rows[key].dtype):
-                array = pa.Array.from_buffers(
-                    data_type, rows.row_count, [None, pa.py_buffer(rows[key])]
-                )
-            elif data_type in byte_types.get(kind, ()):
-                array = gather_bytes(rows, key, data_type)
-            if array is None:
-                return None
-            if has_nulls:
-                validity = pa.py_buffer(np.packbits(rows[f"{key} validity"], bitorder="little"))
-                array = pa.Array.from_buffers(
-                    data_type, len(array), [validity, *array.buffers()[1:]]
-                )
-            arrays[column.name] = array
-        return pa.Table.from_arrays([arrays[name] for name in schema.names], schema=schema)
-
     def decode_columns(
         self, rows: RowTable, lists_as_numpy: bool
     ) -> tuple[list[list[Any]], dict[int, Exception]]:
