@@ -13,7 +13,7 @@ from types import SimpleNamespace
 
 import xxhash
 
-from exactstream.checkpoint.bad_row_check import check_segment_names
+from exactstream.checkpoint.resume.bad_row_check import check_segment_names
 from exactstream.storage import Store, open_store
 from exactstream.threads import map_requests
 from tests.support.fault_proxy import run_fault_proxy

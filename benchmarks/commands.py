@@ -27,7 +27,7 @@ from exactstream.checkpoint.run_log import RunLog, RunLogSettings
 from exactstream.order.state import JobSettings, SourceSettings
 from exactstream.storage import open_store
 from exactstream.testing.events import BatchReceived, RunJoined
-from exactstream.testing.verification.log_reader import iterate_events
+from exactstream.verification.log_reader import iterate_events
 
 BATCH_SIZE = 2048
 WORLD_SIZE = 8

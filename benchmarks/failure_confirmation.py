@@ -27,7 +27,7 @@ _RANK_COUNT, _ROW_COUNT = 4, 100_000
 
 def measure_coordinator():
     from exactstream.coordination.channel import Envelope, decode_frame, encode_frame
-    from exactstream.coordination.failure_router import FailureRouter
+    from exactstream.coordination.coordinator.failure_router import FailureRouter
     from exactstream.order.events import FailedRow, FailureReport, ProbeReport
     from exactstream.order.state import RowOutcome
 

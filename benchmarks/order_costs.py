@@ -19,7 +19,7 @@ from exactstream.checkpoint.manifest import Manifest, SettingsChange
 from exactstream.order.events import PhaseChange, SummaryRequest
 from exactstream.order.invariants import check_state
 from exactstream.order.layout import LayoutCache, read_row_ids
-from exactstream.order.planner import Planner
+from exactstream.order.phase_planner import Planner
 from exactstream.order.resume import create_initial_state
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.splits import list_positions, slice_ranges

@@ -20,16 +20,16 @@ import numpy as np
 from benchmarks.harness.report import format_number, format_range, print_table
 from exactstream import Loader, LoaderOptions, Source, TransformOptions
 from exactstream.checkpoint.encoding import encode_object
-from exactstream.coordination.step_log_writer import SEGMENT_SECONDS, StepLogWriter
+from exactstream.coordination.coordinator.step_log_writer import SEGMENT_SECONDS, StepLogWriter
 from exactstream.order.buffers import RowResults
 from exactstream.order.events import SlotReport
 from exactstream.order.item_changes import MATRIX_WIDTHS, ItemRecorder
-from exactstream.order.planner import Planner
+from exactstream.order.packing.token_rows import TokenRows
+from exactstream.order.phase_planner import Planner
 from exactstream.order.resume import create_initial_state
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.shuffle import derive_keys
 from exactstream.order.state import BadRow, JobSettings, PackingSettings, SourceSettings
-from exactstream.order.token_rows import TokenRows
 from exactstream.step_log.builder import SegmentBuilder
 from exactstream.step_log.log import StepLog
 from exactstream.step_log.segments import SNAPSHOT_INTERVAL

@@ -39,7 +39,7 @@ Each change by itself, from single runs and profiles at load averages of 25 to 5
 
 | Change | Gain |
 |---|---|
-| One machine stores the roots for the others (`runtime/root_bundle.py`) | 12 machines: 6,000 requests for roots became 500, and about 90 for the bundle. |
+| One machine stores the roots for the others (`runtime/launch/root_bundle.py`) | 12 machines: 6,000 requests for roots became 500, and about 90 for the bundle. |
 | One listing of `exactstream-*` shows that a source has no takedown. Any other answer leads to the four reads. | 2,000 requests became 500: 3.2 s became 0.8 s. |
 | `reducer_override` instead of `persistent_id`, which pickle calls for each of 2 million integers | Rank 0: 3.1 CPU s became 0.2. |
 | A rank's cursors are slices | The coordinator: 0.8 CPU s became 0.4. |

@@ -12,7 +12,7 @@ request loops, and three elections over abstract sockets.
 | `local_leader` | Bind or connect | Index roots, the coordinator's address and replicas share it. |
 | `shared_memory` | A memory file and its record queue | It no longer knows the pipeline's counters. |
 
-The source did not shrink: 2,142 lines replaced 2,110. That includes the split of `runtime/run.py`, whose import
+The source did not shrink: 2,142 lines replaced 2,110. That includes the split of `runtime/static/run.py`, whose import
 blocks and constructors used up what the duplicates had taken. We had expected several hundred lines less. What remains are features with one
 implementation each: replicas, the fallback to the trainer, relays, and tokenizer isolation.
 

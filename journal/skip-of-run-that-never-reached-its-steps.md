@@ -7,7 +7,7 @@ and withheld 64 others.
 
 **Cause.** The last start record selected the order. It does not show that its run delivered anything.
 
-**Fix.** `checkpoint/branch_selection.py` goes from the newest run to the first that is known to have reached the steps.
+**Fix.** `checkpoint/skips/branch_selection.py` goes from the newest run to the first that is known to have reached the steps.
 
 | Evidence | Shows |
 |---|---|

@@ -1,7 +1,7 @@
 # One set of rules for the trainers' models
 
 The loader's log was fenced and durable, but each adapter had its own treatment of the model. Models acting as testers
-showed over a dozen ways to lose a model or repeat rows. `integrations/trainer_state.py` now states four rules.
+showed over a dozen ways to lose a model or repeat rows. `integrations/trainers/trainer_state.py` now states four rules.
 
 ## Which model a restart needs
 

@@ -5,8 +5,8 @@ import os
 import pytest
 
 from exactstream import Loader
-from exactstream.coordination.step_log_writer import StepLogWriter
-from exactstream.runtime import launch
+from exactstream.coordination.coordinator.step_log_writer import StepLogWriter
+from exactstream.runtime.launch import setup as launch
 from exactstream.storage.throttle import set_worker_count
 from tests.support.fault_proxy import run_fault_proxy
 from tests.support.hub_server import run_hub_server
@@ -110,7 +110,7 @@ def fault_proxy(bucket, monkeypatch):
 def is_copy_shuffled(request, monkeypatch):
     """If false, a build publishes its sidecars, as when most of a corpus is read in place."""
     if not request.param:
-        monkeypatch.setattr("exactstream.index.build.is_copy_certain", lambda *_: False)
+        monkeypatch.setattr("exactstream.index.building.build.is_copy_certain", lambda *_: False)
         monkeypatch.setattr("exactstream.index.building.builder.needs_copy", lambda *_: False)
     return request.param
 

@@ -17,8 +17,8 @@ from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.checkpoint.encoding import read_referenced_object
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.run_log import RunLog, RunLogSettings
-from exactstream.coordination.audited_planner import AuditedPlanner
-from exactstream.coordination.collector import CheckpointCollector
+from exactstream.coordination.coordinator.audited_planner import AuditedPlanner
+from exactstream.coordination.coordinator.collector import CheckpointCollector
 from exactstream.coordination.messages import CursorReport, RunSettings
 from exactstream.order.state import BadRow, JobSettings, SourceCursors, SourceSettings
 from exactstream.storage import open_store

@@ -13,7 +13,7 @@ from exactstream.checkpoint.encoding import (
 )
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.checkpoint.run_log import RunLog
-from exactstream.coordination.collector import MergedCheckpoint
+from exactstream.coordination.coordinator.collector import MergedCheckpoint
 from exactstream.coordination.messages import CheckpointKey, CursorReport
 from exactstream.storage import Store
 

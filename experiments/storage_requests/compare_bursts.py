@@ -13,7 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 from benchmarks.reference_job.proxy import StoreLimits, StoreProxy
-from exactstream.storage import hedging, open_store
+from exactstream.storage import open_store
+from exactstream.storage.remote import hedging
 from tests.support.fault_proxy import run_fault_proxy
 from tests.support.minio import run_minio_server
 

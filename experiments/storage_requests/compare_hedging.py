@@ -15,8 +15,8 @@ import statistics
 import time
 from concurrent.futures import ProcessPoolExecutor
 
-from exactstream.storage import hedging
-from exactstream.storage.remote import RemoteStore
+from exactstream.storage.remote import hedging
+from exactstream.storage.remote.store import RemoteStore
 from tests.support.fault_proxy import run_fault_proxy
 from tests.support.minio import run_minio_server
 

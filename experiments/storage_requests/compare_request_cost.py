@@ -14,7 +14,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from exactstream.storage import open_store
-from exactstream.storage.client import get_client
+from exactstream.storage.remote.client import get_client
 from exactstream.storage.urls import parse_url
 from tests.support.minio import run_minio_server
 

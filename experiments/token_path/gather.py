@@ -17,8 +17,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from exactstream import Loader, PackingOptions
-from exactstream.order import token_rows
-from exactstream.order.token_rows import BUFFER_INDEX, BYTE_OFFSET, TokenRows
+from exactstream.order.packing import token_rows
+from exactstream.order.packing.token_rows import BUFFER_INDEX, BYTE_OFFSET, TokenRows
 
 copy_slices = TokenRows.copy_tokens
 MEMORY = pa.foreign_buffer(1, 1 << 47)

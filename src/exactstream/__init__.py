@@ -22,7 +22,7 @@ _LAZY_MODULES = {
     "formats.csv_options": ("CsvOptions",),
     "checkpoint.weight_requests": ("set_weights",),
     "formats.token_options": ("TokenFileOptions",),
-    "index.build": ("build_index",),
+    "index.building.build": ("build_index",),
     "index.deletion.exclusions": ("compile_excluded_row_ids",),
     "loader": ("Loader",),
     "metrics": ("LoaderMetrics", "Stall"),
@@ -36,7 +36,7 @@ _LAZY_MODULES = {
         "TimeoutOptions",
         "TransformOptions",
     ),
-    "order.packing": ("PackedSequence",),
+    "order.packing.sequences": ("PackedSequence",),
     "order.state": ("BadRow",),
     "packed_collator": ("PackedCollator",),
     "preemption": ("PreemptionMonitor",),
@@ -59,7 +59,7 @@ if TYPE_CHECKING:
     from exactstream.context_parallel import ContextParallelOptions
     from exactstream.formats.csv_options import CsvOptions
     from exactstream.formats.token_options import TokenFileOptions
-    from exactstream.index.build import build_index
+    from exactstream.index.building.build import build_index
     from exactstream.index.deletion.exclusions import compile_excluded_row_ids
     from exactstream.loader import Loader
     from exactstream.metrics import LoaderMetrics, Stall
@@ -73,7 +73,7 @@ if TYPE_CHECKING:
         TimeoutOptions,
         TransformOptions,
     )
-    from exactstream.order.packing import PackedSequence
+    from exactstream.order.packing.sequences import PackedSequence
     from exactstream.order.state import BadRow
     from exactstream.packed_collator import PackedCollator
     from exactstream.preemption import PreemptionMonitor

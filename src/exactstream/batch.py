@@ -11,7 +11,7 @@ import numpy as np
 
 from exactstream.errors import ConfigurationError
 from exactstream.options import BalanceOptions
-from exactstream.order.packing import PackedSequence
+from exactstream.order.packing.sequences import PackedSequence
 from exactstream.order.steps import Step, StepBoundary
 from exactstream.packed_collator import PackedCollator
 from exactstream.validation import check_integer

@@ -8,9 +8,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from exactstream.errors import ConfigurationError
+from exactstream.order.packing.token_fields import IGNORED_LABEL, LABELS_FIELD
 from exactstream.order.ragged import expand_ranges
 from exactstream.order.shuffle import IntArray, compute_offsets
-from exactstream.order.token_fields import IGNORED_LABEL, LABELS_FIELD
 from exactstream.validation import check_integer
 
 _LAYOUTS = ("contiguous", "head_tail", "document_head_tail")

@@ -18,20 +18,21 @@ from exactstream.metrics import LoaderMetrics
 from exactstream.options import BalanceOptions, BatchSizes, LoaderOptions, PackingOptions, Source
 from exactstream.order.batch_sizes import apply_targets
 from exactstream.order.state import JobSettings
-from exactstream.runtime import configuration, misuse
+from exactstream.runtime import configuration
+from exactstream.runtime import iteration_checks as misuse
 from exactstream.runtime.base_run import BaseRun
 from exactstream.runtime.configuration import MAX_SPLIT_COUNT
-from exactstream.runtime.launch_failure import broadcast_errors
+from exactstream.runtime.launch.failure import broadcast_errors
 from exactstream.runtime.lifecycle import OTHER_PROCESS_MESSAGE, is_failure
 from exactstream.runtime.resources import LoaderResources
-from exactstream.runtime.static_backend import StaticBackend
+from exactstream.runtime.static.backend import StaticBackend
 from exactstream.storage import Location
 from exactstream.storage.throttle import set_worker_count
 from exactstream.transform.failures import describe_error_types
 from exactstream.validation import check_integer, check_number, check_optional_count
 
 if TYPE_CHECKING:
-    from exactstream.runtime.elastic_backend import ElasticBackend
+    from exactstream.runtime.elastic.backend import ElasticBackend
 
 _DEFAULT_OPTIONS = LoaderOptions()
 _exception_numbers = itertools.count()
@@ -181,7 +182,7 @@ class Loader:
         backend: StaticBackend | ElasticBackend
         if elastic:
             # A static job starts sooner without these modules.
-            from exactstream.runtime import elastic_backend
+            from exactstream.runtime.elastic import backend as elastic_backend
 
             backend = elastic_backend.ElasticBackend(
                 resources, self.replica_index, self.replica_count

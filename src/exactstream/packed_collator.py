@@ -15,8 +15,8 @@ from exactstream.context_parallel import (
     select_sequence_chunks,
 )
 from exactstream.errors import ConfigurationError
-from exactstream.order.packing import PackedFragment, PackedSequence
-from exactstream.order.token_fields import IGNORED_LABEL, LABELS_FIELD, choose_dtype
+from exactstream.order.packing.sequences import PackedFragment, PackedSequence
+from exactstream.order.packing.token_fields import IGNORED_LABEL, LABELS_FIELD, choose_dtype
 from exactstream.validation import check_integer, check_type
 
 # Hugging Face models ignore the document boundaries in `position_ids` if they get a mask.

@@ -22,7 +22,7 @@ from exactstream.index.history.recovery import open_builds
 from exactstream.index.index_log import add_takedown, end_takedown_on_exit, read_index_log
 from exactstream.order.state import BadRow
 from exactstream.storage import Location, StorageOptions, Store, open_store
-from exactstream.storage.remnants import clean_remnants
+from exactstream.storage.unlisted_objects import clean_remnants
 
 logger = logging.getLogger(__name__)
 

@@ -155,5 +155,5 @@ def test_consume_imports_no_other_command_or_unused_library(job):
         "pyarrow",
         "obstore",
         "torch",
-        "exactstream.testing.verification.runs",
+        "exactstream.verification.runs",
     }

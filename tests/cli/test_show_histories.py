@@ -253,7 +253,9 @@ def test_mixture_that_checkpoint_format_2_ended_before_a_later_weight(tmp_path, 
         patch.object(resume, "ORDER_VERSION", 2),
         patch("exactstream.order.changes.find_weight_step", lambda _, __, step: step),
         patch("exactstream.order.transitions_v2.find_weight_step", lambda _, __, step: step),
-        patch("exactstream.coordination.collector.compute_shares"),  # Omits `has_ended`.
+        patch(
+            "exactstream.coordination.coordinator.collector.compute_shares"
+        ),  # Omits `has_ended`.
     ):
         job.run_threads(1, "", {"first": 1, "late": "0:1,2:0,50:1"})
     steps = read_delivered_steps(job)

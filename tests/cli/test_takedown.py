@@ -20,9 +20,9 @@ from exactstream.checkpoint.redaction import REDACTED_MESSAGE
 from exactstream.errors import DamagedCheckpointError, StorageError, TooManyBadRowsError
 from exactstream.index.shuffled import groups
 from exactstream.storage import open_store
-from exactstream.storage.durable_file import TEMPORARY_PREFIX
-from exactstream.storage.posix import PosixStore
-from exactstream.storage.s3_config import S3Settings
+from exactstream.storage.posix.durable_file import TEMPORARY_PREFIX
+from exactstream.storage.posix.store import PosixStore
+from exactstream.storage.remote.s3_config import S3Settings
 from exactstream.takedown import IncompleteTakedownError
 from tests.support.marker_search import find_markers
 from tests.support.progress import save_progress
@@ -35,8 +35,8 @@ REMOVED_PATH, FILE_ROW_IDS = "1.jsonl.zst", set(range(FILE_ROW_COUNT, 2 * FILE_R
 KILLED_COMMAND = """
 import os, signal, sys
 from exactstream.cli import main
-from exactstream.storage.posix import PosixStore
-from exactstream.storage.remote import RemoteStore
+from exactstream.storage.posix.store import PosixStore
+from exactstream.storage.remote.store import RemoteStore
 
 def wrap_method(method):
     def call_and_kill(store, names, *arguments):

@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from exactstream.errors import DataError, StorageError
-from exactstream.storage.posix import PosixStore
+from exactstream.storage.posix.store import PosixStore
 from tests.support.columnar_files import assert_round_trip, index_file, read_index, write_arrow
 
 

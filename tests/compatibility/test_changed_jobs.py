@@ -10,8 +10,8 @@ from exactstream import Loader, fork_checkpoint, list_checkpoints, roll_back_to_
 from exactstream.checkpoint.log import append_record, read_last_record
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.records import StartRecord
-from exactstream.checkpoint.skip_definition import upgrade_skips
-from exactstream.checkpoint.skips import SkipStore
+from exactstream.checkpoint.skips.definition import upgrade_skips
+from exactstream.checkpoint.skips.skipped_rows import SkipStore
 from exactstream.errors import ConfigurationError, DamagedCheckpointError
 from exactstream.storage import open_store
 from tests.compatibility.generate_changed_jobs import ROW_COUNT, SKIPPED_STEPS, get_arguments

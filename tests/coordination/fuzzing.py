@@ -19,7 +19,7 @@ from exactstream.checkpoint.manifest import Manifest, SettingsChange
 from exactstream.checkpoint.records import CheckpointEntry, CommitRecord, ExpiryRecord, LogRecord
 from exactstream.coordination import messages
 from exactstream.coordination.channel import Envelope, decode_frame, encode_frame
-from exactstream.coordination.coordinator import Coordinator
+from exactstream.coordination.coordinator.coordinator import Coordinator
 from exactstream.coordination.transport.address import Address
 from exactstream.coordination.transport.framing import (
     MAX_FRAME_BYTES,

@@ -7,7 +7,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from exactstream.coordination.messages import CursorReport, Heartbeat, Leave, RunSettings
 from exactstream.coordination.transport.network import NetworkThread
 from exactstream.coordination.transport.rendezvous import Rendezvous, StoreRendezvous
-from exactstream.coordination.worker import WorkerListener
+from exactstream.coordination.worker.session import WorkerListener
 from exactstream.options import LoaderOptions
 from tests.coordination.commit_log import JOB, create_run_log
 from tests.support.loader_jobs import wait_until

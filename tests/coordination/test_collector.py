@@ -2,8 +2,8 @@
 
 from unittest.mock import PropertyMock, patch
 
-from exactstream.coordination import quorum
-from exactstream.coordination.auditor import TransformAuditor
+from exactstream.coordination.coordinator import quorum
+from exactstream.coordination.coordinator.auditor import TransformAuditor
 from exactstream.coordination.messages import CursorReport
 from exactstream.order.resume import create_initial_state
 from exactstream.order.state import JobSettings, SourceSettings

@@ -10,8 +10,8 @@ import psutil
 import pytest
 
 from exactstream import Loader, LoaderOptions, RunSupersededError, TimeoutOptions, list_checkpoints
-from exactstream.coordination import worker_channel
 from exactstream.coordination.transport import coordinator_process, host, network
+from exactstream.coordination.worker import channel as worker_channel
 from exactstream.errors import ConfigurationError, CoordinationError
 from exactstream.ipc.child_process import ChildProcess
 from exactstream.storage import open_store

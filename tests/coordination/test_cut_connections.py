@@ -13,11 +13,11 @@ from unittest.mock import Mock
 import pytest
 
 from exactstream import Loader, LoaderOptions, TimeoutOptions
-from exactstream.coordination.membership import WRONG_TOKEN_REASON
+from exactstream.coordination.coordinator.membership import WRONG_TOKEN_REASON
 from exactstream.coordination.messages import Rejection
 from exactstream.coordination.transport import network
 from exactstream.coordination.transport.rendezvous import StoreRendezvous
-from exactstream.coordination.worker_channel import WorkerChannel
+from exactstream.coordination.worker.channel import WorkerChannel
 from exactstream.errors import CoordinationError
 from exactstream.storage import open_store
 from exactstream.threads import DaemonThreadPool
@@ -86,7 +86,7 @@ def test_report_that_outlasts_the_answer_timeout_arrives(arguments, proxy, start
     worker = start_rank_1(
         f"import exactstream.loader; {HEARTBEAT_CONSTANT} = 0.6\n",
         # Like many bad rows.
-        "exactstream.runtime.static_backend.encode_metadata = lambda _: ' ' * 1_000_000",
+        "exactstream.runtime.static.backend.encode_metadata = lambda _: ' ' * 1_000_000",
         SAVING_PROGRAM,
     )
     with Loader(**arguments, rank=0) as loader:

@@ -12,7 +12,7 @@ import pytest
 
 from exactstream import Loader, LoaderOptions, TimeoutOptions
 from exactstream.errors import ConfigurationError, CoordinationError
-from exactstream.runtime.run import Run
+from exactstream.runtime.static.run import Run
 from exactstream.storage import open_store
 from tests.coordination import launch_worker
 from tests.support.loader_jobs import start_ranks, wait_until

@@ -4,7 +4,7 @@ from itertools import count
 
 from msgspec.structs import replace
 
-from exactstream.coordination.failure_router import FailureRouter
+from exactstream.coordination.coordinator.failure_router import FailureRouter
 from exactstream.order.events import FailedRow, FailureReport, FailureVerdict, ProbeReport
 from exactstream.order.state import RowOutcome
 

@@ -6,11 +6,11 @@ from unittest.mock import patch
 import pytest
 
 from exactstream import fork_checkpoint, iterate_bad_rows, list_checkpoints, roll_back_to_checkpoint
-from exactstream.checkpoint import bad_row_check
 from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.checkpoint.checkpoint_writer import CheckpointRequest
 from exactstream.checkpoint.records import MAX_METADATA_BYTES
-from exactstream.coordination.commit_queue import CommitQueue
+from exactstream.checkpoint.resume import bad_row_check
+from exactstream.coordination.coordinator.commit_queue import CommitQueue
 from exactstream.errors import CheckpointError, StorageError
 from exactstream.order.state import BadRow
 from tests.coordination.commit_log import commit_step, create_state, start_run

@@ -19,13 +19,14 @@ from exactstream import (
     TimeoutOptions,
     list_checkpoints,
 )
-from exactstream.coordination import worker_channel
 from exactstream.coordination.transport.announcer import Announcer
 from exactstream.coordination.transport.rendezvous import StoreRendezvous
 from exactstream.coordination.transport.server import CoordinatorServer
-from exactstream.coordination.worker import WorkerSession
+from exactstream.coordination.worker import channel as worker_channel
+from exactstream.coordination.worker.session import WorkerSession
 from exactstream.errors import CoordinationError
-from exactstream.runtime import base_run, run
+from exactstream.runtime import base_run
+from exactstream.runtime.static import run
 from tests.coordination.worker_process import IDLE_PROGRAM
 from tests.support.loader_jobs import run_ranks, start_ranks
 from tests.support.progress import save_progress

@@ -21,7 +21,7 @@ from exactstream.coordination.transport import network
 from exactstream.coordination.transport.address import Address, create_address
 from exactstream.coordination.transport.lookup import SharedAddressLookup
 from exactstream.coordination.transport.rendezvous import StoreRendezvous
-from exactstream.runtime.run import Run
+from exactstream.runtime.static.run import Run
 from exactstream.storage import open_store
 from tests.support.loader_jobs import run_ranks, wait_until
 

@@ -12,7 +12,7 @@ from exactstream.coordination.transport.address import Address
 from exactstream.coordination.transport.connector import Connector
 from exactstream.coordination.transport.rendezvous import StoreRendezvous
 from exactstream.errors import ConfigurationError
-from exactstream.runtime.shared_roots import read_shared_roots
+from exactstream.runtime.launch.shared_roots import read_shared_roots
 from exactstream.storage import open_store
 from tests.conftest import set_environment
 from tests.coordination.namespaces import create_unshare_command

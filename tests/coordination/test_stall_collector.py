@@ -4,13 +4,13 @@ import logging
 
 import pytest
 
-from exactstream.coordination.membership import Member, Membership
+from exactstream.coordination.coordinator.membership import Member, Membership
+from exactstream.coordination.coordinator.stalls import StallCollector
 from exactstream.coordination.messages import Heartbeat, Leave, RunSettings
-from exactstream.coordination.stalls import StallCollector
 from exactstream.metrics import Stall
 from exactstream.options import TimeoutOptions
 from exactstream.order.events import Progress
-from exactstream.order.planner import Planner
+from exactstream.order.phase_planner import Planner
 from exactstream.order.resume import create_initial_state
 from tests.coordination.commit_log import JOB
 

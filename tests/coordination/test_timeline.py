@@ -6,8 +6,8 @@ import pytest
 
 from exactstream.checkpoint.encoding import encode_object
 from exactstream.checkpoint.timeline import SLOW_RANK_CAUSE, Delay, merge_intervals
+from exactstream.coordination.coordinator.timeline import TimelineRecorder
 from exactstream.coordination.messages import Activity
-from exactstream.coordination.timeline import TimelineRecorder
 from exactstream.metrics import Stall
 
 

@@ -19,7 +19,7 @@ import pytest
 from exactstream import Loader, LoaderOptions, TimeoutOptions
 from exactstream.coordination import channel, close_reasons
 from exactstream.coordination.transport.rendezvous import StoreRendezvous
-from exactstream.coordination.worker_channel import WorkerChannel
+from exactstream.coordination.worker.channel import WorkerChannel
 from exactstream.errors import CoordinationError
 from tests.coordination.namespaces import create_unshare_command
 from tests.coordination.worker_process import IDLE_PROGRAM

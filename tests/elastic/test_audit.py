@@ -172,7 +172,9 @@ def test_new_worker_is_unverified_only_until_its_own_answer():
 
 def test_new_worker_is_verified_if_the_launch_has_read_no_source_to_sample():
     """After a takeover, a group can rewind from a checkpoint at the job's end."""
-    with patch("exactstream.coordination.auditor.list_required_sources", return_value=[]):
+    with patch(
+        "exactstream.coordination.coordinator.auditor.list_required_sources", return_value=[]
+    ):
         auditor = Audit().auditor
     auditor.checked_worker_ids.add(1)
     auditor.add_owner(20, 2, "host")

@@ -7,14 +7,14 @@ from unittest.mock import patch
 import pytest
 
 from exactstream import fork_checkpoint, iterate_bad_rows, list_checkpoints
-from exactstream.checkpoint import bad_row_check
 from exactstream.checkpoint.encoding import encode_object
 from exactstream.checkpoint.history import CheckpointHistory
-from exactstream.checkpoint.lineage_store import find_segment, read_snapshot_entries
 from exactstream.checkpoint.log import read_records
 from exactstream.checkpoint.manifest import read_manifest, read_settings_changes
 from exactstream.checkpoint.names import get_lineage_index_name
-from exactstream.checkpoint.run_samples import read_run_samples
+from exactstream.checkpoint.resume import bad_row_check
+from exactstream.checkpoint.resume.run_samples import read_run_samples
+from exactstream.checkpoint.step_log.lineage_store import find_segment, read_snapshot_entries
 from exactstream.coordination.messages import DependencyResult
 from exactstream.elastic.messages import NextBlocks
 from exactstream.errors import CheckpointError, StorageError

@@ -4,8 +4,8 @@ from unittest.mock import Mock
 
 from exactstream import TimeoutOptions
 from exactstream.coordination.messages import CursorReport
-from exactstream.elastic.member import MemberSession
-from exactstream.elastic.member_group import JoinRequest
+from exactstream.elastic.member.group import JoinRequest
+from exactstream.elastic.member.member import MemberSession
 from exactstream.elastic.messages import CoordinatorAddress, GroupStart, Hello, Pong, Position
 from exactstream.errors import CheckpointOutcomeUnknownError
 

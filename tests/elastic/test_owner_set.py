@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from exactstream.assignment.records import ITEM_RECORD
 from exactstream.elastic import messages
+from exactstream.elastic.member.owned_steps import describe_owned_step
+from exactstream.elastic.member.owner_set import OwnerSet
 from exactstream.elastic.messages import Grant, Limit, OwnerOrder, PhaseEnd, PhaseProgress, Window
-from exactstream.elastic.owned_steps import describe_owned_step
-from exactstream.elastic.owner_set import OwnerSet
 from exactstream.errors import TransformError
 from exactstream.order import events
 from exactstream.order.item_changes import ItemRecorder

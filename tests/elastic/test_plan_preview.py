@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from exactstream.elastic.member_plans import FetchDepth, PlanQueue, PreviewFetch
+from exactstream.elastic.member.plans import FetchDepth, PlanQueue, PreviewFetch
 from exactstream.elastic.messages import MemberPlan, MemberPlans, PlanPreview, Position
 from exactstream.exchange.fetcher import MissingItemsError
 

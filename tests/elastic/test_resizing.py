@@ -285,7 +285,7 @@ def test_checkpoints_commit_although_each_model_save_spans_changes(create_job, b
 @pytest.mark.parametrize("change", ["rewind", "saver_leaves", "other_model"])
 def test_checkpoint_is_refused_unless_the_next_group_continues_it(create_job, change, monkeypatch):
     # The outcome is unknown instead if the replaced coordinator's answer exceeds this timeout.
-    monkeypatch.setattr("exactstream.elastic.member._REPLACED_SILENCE_SECONDS", 120)
+    monkeypatch.setattr("exactstream.elastic.member.member._REPLACED_SILENCE_SECONDS", 120)
     job = create_job(global_batch_size=ElasticBatchSize(16))
     job.join_group(workers := job.start_workers(3))
     take_row_ids(job, 4)

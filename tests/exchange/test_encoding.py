@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 from exactstream.exchange.encoding import UnencodableError, decode_item, encode_item
-from exactstream.order.packing import PackedFragment, PackedSequence
+from exactstream.order.packing.sequences import PackedFragment, PackedSequence
 
 
 class Point(NamedTuple):

@@ -26,7 +26,7 @@ from multiprocessing import get_context
 from pathlib import Path
 from typing import NamedTuple
 
-from exactstream.testing.verification.report import ViolationKind
+from exactstream.verification.report import ViolationKind
 from tests.faults.host_scenarios import (
     FIRST_LAUNCH_FAULTS,
     HostFaultJob,

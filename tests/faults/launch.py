@@ -12,7 +12,7 @@ from pathlib import Path
 
 from exactstream.testing.barrier import LISTENER_VARIABLE
 from exactstream.testing.events import LOG_FILE_PATTERN, CheckpointFinished
-from exactstream.testing.verification.log_reader import iterate_events
+from exactstream.verification.log_reader import iterate_events
 from tests.faults.worker import METRICS_COMMAND, RELEASE_COMMAND, STACK_DUMP_SIGNAL
 from tests.support.worker_processes import HangError, WorkerProcesses
 

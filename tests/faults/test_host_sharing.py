@@ -9,7 +9,7 @@ import psutil
 import pytest
 
 from exactstream import TransformFactory
-from exactstream.storage.durable_file import TEMPORARY_PREFIX
+from exactstream.storage.posix.durable_file import TEMPORARY_PREFIX
 from tests.faults.launch import Launch
 from tests.faults.worker import Breakpoint
 from tests.support.consume_job import ConsumeJob

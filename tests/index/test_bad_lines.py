@@ -8,7 +8,7 @@ import pytest
 
 from exactstream.errors import ConfigurationError, DataError
 from exactstream.storage import open_store
-from exactstream.testing.verification.data_files import iterate_file_rows, list_data_files
+from exactstream.verification.data_files import iterate_file_rows, list_data_files
 from tests.support.jsonl_files import (
     compress_gzip,
     compress_parts,

@@ -15,7 +15,7 @@ from exactstream import ExactStreamError, build_index
 from exactstream.errors import ConfigurationError, DataError
 from exactstream.index import open_index
 from exactstream.index.layout import ROOT_NAME
-from exactstream.storage.posix import PosixStore
+from exactstream.storage.posix.store import PosixStore
 from tests.support.jsonl_files import (
     BASIC_FILE_NAMES,
     ENCODERS,

@@ -10,8 +10,9 @@ from exactstream import build_index
 from exactstream.errors import DataError
 from exactstream.index.building import listing
 from exactstream.index.selection import SelectionRequest
-from exactstream.storage import mounts, open_store
-from exactstream.storage.posix import PosixStore
+from exactstream.storage import open_store
+from exactstream.storage.posix import mounts
+from exactstream.storage.posix.store import PosixStore
 from tests.index.test_remote import upload_files
 from tests.support.jsonl_files import encode_rows, index_files, read_all_rows
 

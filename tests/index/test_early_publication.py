@@ -34,7 +34,7 @@ JOB = {"global_batch_size": 8, "split_count": 4}
 # It is killed at its argv[2]-th write of an object whose name has argv[3].
 BUILDER = """
 import os, sys
-from exactstream.storage.posix import PosixStore
+from exactstream.storage.posix.store import PosixStore
 from tests.support.early_builds import finish_build
 
 publish_object, names = PosixStore._publish_object, []

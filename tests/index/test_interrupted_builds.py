@@ -160,7 +160,7 @@ def run_program(directory, preamble, max_temporary_bytes=None):
 )
 def test_kill_during_an_upload_leaves_no_temporary_file(tmp_path, prefix, byte_count):
     preamble = (
-        "from exactstream.storage.posix import PosixStore\n"
+        "from exactstream.storage.posix.store import PosixStore\n"
         "PosixStore.upload_file = lambda store, name, *rest, upload=PosixStore.upload_file: "
         f"os.kill(os.getpid(), 9) if name.startswith({prefix!r}) else upload(store, name, *rest)"
     )

@@ -9,8 +9,8 @@ import pytest
 from exactstream import Source, remove_copies
 from exactstream.errors import ConfigurationError, DataError
 from exactstream.storage import open_store
-from exactstream.storage.posix import PosixStore
-from exactstream.storage.remnants import clean_remnants
+from exactstream.storage.posix.store import PosixStore
+from exactstream.storage.unlisted_objects import clean_remnants
 from tests.index.test_erased_rows import build_version_2
 from tests.index.test_row_keys import write_rows
 from tests.index.test_shared_prompts import (

@@ -17,8 +17,8 @@ from exactstream.index.deletion import takedown
 from exactstream.index.shuffled.tombstones import GroupObjects
 from exactstream.storage import object_editor, open_store
 from exactstream.storage.object_editor import ObjectEditor
-from exactstream.storage.posix import PosixStore
-from exactstream.storage.remote import RemoteStore
+from exactstream.storage.posix.store import PosixStore
+from exactstream.storage.remote.store import RemoteStore
 from tests.storage.test_azure_sas import BlobServer
 from tests.storage.test_error_text import create_options
 from tests.support.credential_server import run_http_server

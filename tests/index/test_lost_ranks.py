@@ -22,7 +22,7 @@ import itertools, json, os, sys
 from exactstream import build_index
 from exactstream.index.building import scan
 from exactstream.index.shuffled import groups
-from exactstream.storage.posix import PosixStore
+from exactstream.storage.posix.store import PosixStore
 
 options, group_length, (prefix, write_count, signal_number) = json.loads(sys.argv[1])
 groups.GROUP_FILE_COUNT = groups.MAX_GROUP_FILE_COUNT = group_length

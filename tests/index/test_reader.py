@@ -108,5 +108,5 @@ def test_reading_plain_rows_imports_no_heavy_library(tmp_path):
         "open_index(sys.argv[1]).read_row(0); print(*sys.modules)"
     )
     output = subprocess.check_output([sys.executable, "-c", program, tmp_path / "index"], text=True)
-    heavy_modules = {"pyarrow", "isal", "rapidgzip", "obstore", "exactstream.index.build"}
+    heavy_modules = {"pyarrow", "isal", "rapidgzip", "obstore", "exactstream.index.building.build"}
     assert heavy_modules.isdisjoint(output.split())

@@ -9,7 +9,7 @@ from exactstream import remove_copies
 from exactstream.errors import DataError
 from exactstream.index import open_index
 from exactstream.index.layout import BACKUP_NAME, ROOT_NAME, TOMBSTONES_NAME
-from exactstream.storage.posix import PosixStore
+from exactstream.storage.posix.store import PosixStore
 from tests.index.test_file_identity import (
     assert_inherited,
     list_files,

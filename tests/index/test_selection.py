@@ -9,7 +9,7 @@ import pytest
 
 from exactstream import build_index
 from exactstream.errors import ConfigurationError, DataError, StorageError
-from exactstream.storage.posix import PosixStore
+from exactstream.storage.posix.store import PosixStore
 from tests.index import layouts
 from tests.index.test_layouts import list_recommended_commands, read_ids, run_command
 from tests.index.test_remote import upload_files

@@ -15,7 +15,7 @@ from exactstream.index import open_index
 from exactstream.index.building import spool, spooled_scan
 from exactstream.index.shuffled import groups, writer
 from exactstream.storage import open_store
-from exactstream.storage.posix import PosixStore
+from exactstream.storage.posix.store import PosixStore
 from tests.support.jsonl_files import (
     compress_gzip,
     compress_zstd,

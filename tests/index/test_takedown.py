@@ -29,7 +29,7 @@ from exactstream.index import open_index
 from exactstream.index.building import builder
 from exactstream.index.shuffled import groups
 from exactstream.storage import open_store
-from exactstream.storage.posix import PosixStore
+from exactstream.storage.posix.store import PosixStore
 from tests.support.marker_search import find_markers
 from tests.support.progress import save_progress
 

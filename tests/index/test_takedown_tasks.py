@@ -144,7 +144,7 @@ def test_single_rows_cost_only_their_blocks(bucket, monkeypatch):
 
     with monkeypatch.context() as patch:
         patch.setattr(blocks, "DecodedBlock", record_frame)
-        patch.setattr("exactstream.storage.remote.RemoteStore.upload_file", None)
+        patch.setattr("exactstream.storage.remote.store.RemoteStore.upload_file", None)
         remove_copies(index_location, row_ids=[5, 7000])
     assert len(frames) == 4  # Two blocks, each before and after.
     assert set(map(int, find_markers(index_location))) == set(range(ROW_COUNT)) - {5, 7000}

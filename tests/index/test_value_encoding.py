@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 from exactstream.formats.value_encoding import decode_value, encode_value
-from exactstream.order.token_fields import create_records
+from exactstream.order.packing.token_fields import create_records
 
 
 @pytest.mark.parametrize(

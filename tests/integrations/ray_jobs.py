@@ -21,7 +21,7 @@ from exactstream import (
     roll_back_to_checkpoint,
 )
 from exactstream.errors import CheckpointError, ConfigurationError
-from exactstream.runtime.environment import find_ray_context
+from exactstream.runtime.launch.environment import find_ray_context
 from tests.integrations.jobs import EXAMPLES_DIRECTORY, TIMEOUT_SECONDS
 from tests.support.loader_jobs import wait_until
 

@@ -8,7 +8,7 @@ import torch
 from exactstream import Loader
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.distributed_checkpoint import DistributedCheckpointer
-from exactstream.integrations.schedulers import SchedulerObserver
+from exactstream.integrations.distributed_checkpoint.schedulers import SchedulerObserver
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 

@@ -3,7 +3,7 @@ import os
 import pytest
 
 from exactstream.errors import ConfigurationError
-from exactstream.runtime.environment import detect_rank, detect_run_id
+from exactstream.runtime.launch.environment import detect_rank, detect_run_id
 
 SRUN = {"SLURM_JOB_ID": "7", "SLURM_PROCID": "1", "SLURM_NTASKS": "8", "SLURM_STEP_NUM_TASKS": "2"}
 TORCHRUN = {"RANK": "5", "WORLD_SIZE": "16", "TORCHELASTIC_RUN_ID": "job"}

@@ -21,7 +21,7 @@ from exactstream import (
 )
 from exactstream.errors import CheckpointError, ConfigurationError, RolledBackError
 from exactstream.integrations.huggingface import LoaderTrainer, find_last_checkpoint
-from exactstream.integrations.huggingface_checkpoints import list_zero_types
+from exactstream.integrations.huggingface.checkpoints import list_zero_types
 
 
 class RowCounter(torch.nn.Module):

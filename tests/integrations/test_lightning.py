@@ -645,7 +645,9 @@ def test_restart_restores_a_replaced_rollback_target(
             raise RuntimeError("injected failure")
 
     with monkeypatch.context() as patch:
-        patch.setattr("exactstream.integrations.model_directory.sync_entry", fail_after_rename)
+        patch.setattr(
+            "exactstream.integrations.trainers.model_directory.sync_entry", fail_after_rename
+        )
         fit_until_failure(trainer := create_saving_trainer(), RowCounter(), create_loader)
     roll_back_to_first_checkpoint(tmp_path / "data")
     with pytest.raises(CheckpointError, match=r"pass ckpt_path=.*last\.ckpt"):

@@ -37,7 +37,7 @@ from exactstream import (
     roll_back_to_checkpoint,
 )
 from exactstream.integrations import megatron
-from exactstream.integrations.megatron_flags import check_fragment_flags, convert_flags
+from exactstream.integrations.megatron.flags import check_fragment_flags, convert_flags
 from exactstream.integrations.megatron_training import DatasetProvider
 from tests.integrations.jobs import WORKER_ENVIRONMENT
 from tests.integrations.megatron_corpus import (

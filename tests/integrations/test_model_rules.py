@@ -16,8 +16,11 @@ from exactstream.errors import CheckpointError, RunSupersededError
 
 pytest.importorskip("torch")
 
-from exactstream.integrations.model_directory import ModelDirectory, restore_replaced_models
-from exactstream.integrations.trainer_state import resume_loader
+from exactstream.integrations.trainers.model_directory import (
+    ModelDirectory,
+    restore_replaced_models,
+)
+from exactstream.integrations.trainers.trainer_state import resume_loader
 
 
 @pytest.fixture

@@ -25,7 +25,7 @@ from exactstream import (
     PackingOptions,
 )
 from exactstream.errors import ConfigurationError
-from exactstream.integrations.fixed_microbatches import MicrobatchReader
+from exactstream.integrations.trainers.fixed_microbatches import MicrobatchReader
 from tests.support.loader_jobs import create_corpus, run_ranks
 from tests.support.progress import save_progress
 

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from exactstream import Loader, PreemptionMonitor, TimeoutOptions, list_checkpoints
-from exactstream.coordination.membership import Membership
+from exactstream.coordination.coordinator.membership import Membership
 from exactstream.coordination.messages import RunSettings
 from exactstream.coordination.stopping import StopCollector
 from exactstream.errors import ConfigurationError

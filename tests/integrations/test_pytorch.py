@@ -21,7 +21,7 @@ from exactstream import CheckpointError, Loader, MicrobatchCollator, list_checkp
 from exactstream.errors import ConfigurationError
 from exactstream.integrations.distributed_checkpoint import DistributedCheckpointer
 from exactstream.integrations.pytorch import get_mesh_position, pin_results
-from exactstream.runtime.process_group import find_process_group_rendezvous
+from exactstream.runtime.launch.process_group import find_process_group_rendezvous
 from tests.support.progress import save_progress, save_state
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled")

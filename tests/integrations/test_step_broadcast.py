@@ -12,7 +12,7 @@ distributed = pytest.importorskip("torch.distributed")
 
 # ruff: noqa: E402
 from exactstream.errors import CoordinationError
-from exactstream.integrations.step_broadcast import StepBroadcast
+from exactstream.integrations.trainers.step_broadcast import StepBroadcast
 
 
 def test_receiver_raises_after_the_timeout_of_the_process_group():

@@ -4,7 +4,7 @@ from itertools import count
 
 import pytest
 
-from exactstream.coordination.failure_router import FailureRouter
+from exactstream.coordination.coordinator.failure_router import FailureRouter
 from exactstream.order.events import (
     FailedRow,
     FailureNotice,

@@ -14,8 +14,9 @@ from exactstream import (
     list_checkpoints,
     roll_back_to_checkpoint,
 )
-from exactstream.checkpoint import bad_row_check, log
+from exactstream.checkpoint import log
 from exactstream.checkpoint.redaction import redact_location
+from exactstream.checkpoint.resume import bad_row_check
 from exactstream.errors import CheckpointError, CheckpointLocationLostError, DamagedCheckpointError
 from exactstream.storage import open_store
 from tests.coordination.commit_log import commit_step, create_state, start_run

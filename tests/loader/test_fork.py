@@ -17,7 +17,7 @@ from exactstream import (
 from exactstream.checkpoint.status import read_run_status
 from exactstream.cli import main
 from exactstream.errors import ConfigurationError, DamagedCheckpointError, StorageError
-from exactstream.storage.posix import PosixStore
+from exactstream.storage.posix.store import PosixStore
 from tests.support.loader_jobs import wait_until
 from tests.support.progress import save_progress, save_state
 from tests.support.skip_jobs import list_row_ids, run_steps, skip_steps

@@ -8,7 +8,7 @@ from itertools import islice
 import pytest
 
 from exactstream import Loader
-from exactstream.order.planner import PhaseTables
+from exactstream.order.phase_planner import PhaseTables
 from tests.support.progress import save_progress
 
 HEARTBEAT_SECONDS = 4

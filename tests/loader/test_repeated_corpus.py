@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from exactstream import Loader, Source, build_index
-from exactstream.checkpoint.corpora import check_corpora
+from exactstream.checkpoint.resume.corpora import check_corpora
 from exactstream.errors import ConfigurationError
 from exactstream.index import open_index
 from exactstream.index.history.overlap import BuildFiles, FileMatcher

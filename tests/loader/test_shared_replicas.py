@@ -17,7 +17,7 @@ import pytest
 from exactstream import Loader, LoaderOptions, TimeoutOptions, TransformFactory
 from exactstream.coordination.channel import decode_frame
 from exactstream.coordination.messages import Abort
-from exactstream.coordination.worker import WorkerSession
+from exactstream.coordination.worker.session import WorkerSession
 from exactstream.errors import CoordinationError, TransformError
 from exactstream.ipc.rpc import Link
 from exactstream.ipc.shared_memory import RecordReader

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from exactstream import Loader, Source, TransformFactory, roll_back_to_checkpoint
 from exactstream.checkpoint.encoding import encode_object
 from exactstream.checkpoint.log import read_last_record
-from exactstream.checkpoint.past_runs import find_status
+from exactstream.checkpoint.skips.past_runs import find_status
 from exactstream.checkpoint.status import get_status_name
 from exactstream.errors import ConfigurationError, StorageError, TransformError
 from exactstream.storage import open_store

@@ -20,7 +20,7 @@ from exactstream.errors import (
     DataError,
     RunSupersededError,
 )
-from exactstream.runtime.run import Run
+from exactstream.runtime.static.run import Run
 from tests.support.loader_jobs import create_corpus, run_ranks
 from tests.support.progress import save_progress, save_state
 

@@ -59,7 +59,9 @@ def test_other_fields_lose_no_token(
 ):
     with monkeypatch.context() as patch:
         if is_format_3:
-            patch.setattr("exactstream.order.token_buffer.compute_token_checksum", hash_all_fields)
+            patch.setattr(
+                "exactstream.order.packing.token_buffer.compute_token_checksum", hash_all_fields
+            )
         steps, checkpoint = read_tokens(packed_arguments, old_names, step_count)
         skipped_step = step_count + 2
         steps[skipped_step] = read_tokens(packed_arguments, old_names, 3)[0][skipped_step]

@@ -44,7 +44,7 @@ class Mutation(NamedTuple):
 MUTATIONS = [
     Mutation(
         "record_fetched_instead_of_consumed",
-        "runtime/delivery.py",
+        "runtime/static/delivery.py",
         "self._consumed_boundary = step.boundary",
         "active = step.step == 0 and getattr(self.step_queue._pipeline, '_scheduler', None)\n"
         "        step.boundary = (active.sequencer.builder if active else step).boundary\n"
@@ -54,7 +54,7 @@ MUTATIONS = [
     ),
     Mutation(
         "commit_with_one_cursor_missing",
-        "coordination/quorum.py",
+        "coordination/coordinator/quorum.py",
         "            if len(pending.reports) < self._settings.worker_count:\n",
         # With replicas, their comparison would refuse the checkpoint before any oracle sees it.
         "            reports = pending.reports\n"
@@ -85,7 +85,7 @@ MUTATIONS = [
     ),
     Mutation(
         "omit_file_fsync",
-        "storage/durable_file.py",
+        "storage/posix/durable_file.py",
         "file.flush()\n                os.fsync(descriptor)\n",
         "file.flush()\n",
         _FSYNC_TEST,
@@ -93,7 +93,7 @@ MUTATIONS = [
     ),
     Mutation(
         "omit_directory_fsync",
-        "storage/durable_file.py",
+        "storage/posix/durable_file.py",
         "        os.fsync(directory)\n",
         "",
         _FSYNC_TEST,
@@ -101,7 +101,7 @@ MUTATIONS = [
     ),
     Mutation(
         "store_later_split_table",
-        "order/planner.py",
+        "order/phase_planner.py",
         "PhaseTables:\n        return self._phases[phase_index]",
         "PhaseTables:\n        "
         "return PhaseTables(self._phases[phase_index][0], *self._phases[self.phase_index][1:])",
@@ -150,7 +150,7 @@ MUTATIONS = [
     ),
     Mutation(
         "report_unknown_outcome_as_refusal",
-        "coordination/quorum.py",
+        "coordination/coordinator/quorum.py",
         "elif isinstance(result, CheckpointOutcomeUnknownError):",
         "elif False:",
         _SIMULATION_TEST,
@@ -158,7 +158,7 @@ MUTATIONS = [
     ),
     Mutation(
         "keep_prefetch_of_outdated_resume_point",
-        "coordination/worker.py",
+        "coordination/worker/session.py",
         "if (assignment.state, assignment.replay) != (self._state, self._replay):",
         "if self._state is None:",
         _SIMULATION_TEST,

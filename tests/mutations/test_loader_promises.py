@@ -6,7 +6,7 @@ import pytest
 
 from exactstream import Loader, iterate_bad_rows
 from exactstream.errors import StorageError, TransformError
-from exactstream.storage.posix import SequentialReader
+from exactstream.storage.posix.store import SequentialReader
 from tests.support.loader_jobs import create_corpus, wait_until
 from tests.support.progress import save_progress
 

@@ -2,7 +2,7 @@ from collections import Counter
 
 import numpy as np
 
-from exactstream.order.layout_v1 import LayoutV1
+from exactstream.order.frozen.layout_v1 import LayoutV1
 from exactstream.order.shuffle import create_permutation, derive_key, derive_keys
 
 

@@ -8,7 +8,7 @@ from exactstream.coordination.messages import CursorReport, DependencyResult, He
 from exactstream.errors import CheckpointError, CheckpointOutcomeUnknownError
 from exactstream.order.events import Confirmation, FailureVerdict, ProbeRequest, SummaryRequest
 from exactstream.pipeline.step_queue import PrefetchedStep
-from exactstream.runtime.skip_replay import SkipReplay
+from exactstream.runtime.static.skip_replay import SkipReplay
 from tests.simulation.monitor import check_condition
 from tests.simulation.pipeline import SimulatedPipeline
 

@@ -19,10 +19,10 @@ from exactstream.formats.row_table import CODEC, ROW_ID, OpenBlocks, RowTable
 from exactstream.index.reading.row_selection import RowSelection
 from exactstream.options import PrefetchOptions
 from exactstream.order.events import PhaseChange, SummaryRequest
-from exactstream.order.planner import Planner
+from exactstream.order.packing.token_rows import TokenRows
+from exactstream.order.phase_planner import Planner
 from exactstream.order.resume import create_initial_state
 from exactstream.order.state import JobSettings, PackingSettings, SourceSettings
-from exactstream.order.token_rows import TokenRows
 from exactstream.pipeline.scheduler import Scheduler, TaskResult
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.pipeline.step_queue import REFILL_SHARE, REQUIRED_STEP_COUNT

@@ -14,13 +14,13 @@ from exactstream.checkpoint.bad_rows import iterate_segments
 from exactstream.checkpoint.encoding import read_object
 from exactstream.checkpoint.fence import find_fence_request
 from exactstream.checkpoint.history import CheckpointHistory, read_retained
-from exactstream.checkpoint.lineage_store import LineageStore, find_segment
 from exactstream.checkpoint.log import read_record, read_records
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.records import CommitRecord, FenceRecord, RollbackRecord, StartRecord
-from exactstream.checkpoint.skip_selection import select_skips
-from exactstream.checkpoint.skips import SkipStore
+from exactstream.checkpoint.skips.selection import select_skips
+from exactstream.checkpoint.skips.skipped_rows import SkipStore
 from exactstream.checkpoint.status import RunStatus, get_status_name
+from exactstream.checkpoint.step_log.lineage_store import LineageStore, find_segment
 from exactstream.errors import CheckpointOutcomeUnknownError
 from exactstream.order.splits import count_positions, slice_ranges
 from tests.simulation.expected_run import ExpectedRun, ExpectedState

@@ -9,10 +9,10 @@ from exactstream.checkpoint.run_log import RunLog, RunLogSettings
 from exactstream.checkpoint.status import get_status_name
 from exactstream.coordination.channel import decode_frame, get_idle_timeout_seconds
 from exactstream.coordination.close_reasons import UNREACHABLE_REASON, UNREACHABLE_SECONDS
-from exactstream.coordination.coordinator import Coordinator
+from exactstream.coordination.coordinator.coordinator import Coordinator
 from exactstream.coordination.messages import ErrorDescription, Leave
 from exactstream.coordination.transport.server import _LINGER_SECONDS
-from exactstream.coordination.worker import WorkerSession
+from exactstream.coordination.worker.session import WorkerSession
 from exactstream.errors import CheckpointError, CoordinationError
 from tests.simulation.consumer import SimulatedConsumer
 from tests.simulation.monitor import RunHistory, check_condition

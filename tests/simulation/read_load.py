@@ -19,15 +19,15 @@ from exactstream.formats.row_table import CODEC, ROW_ID, OpenBlocks, RowTable
 from exactstream.index.reading.row_selection import RowSelection
 from exactstream.options import PrefetchOptions
 from exactstream.order.layout import create_layout
-from exactstream.order.planner import Planner
+from exactstream.order.packing.token_rows import TokenRows
+from exactstream.order.phase_planner import Planner
 from exactstream.order.resume import create_initial_state
 from exactstream.order.state import JobSettings, PackingSettings, SourceSettings
-from exactstream.order.token_rows import TokenRows
 from exactstream.pipeline.scheduler import Scheduler, TaskResult
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.reading.read_policy import FIRST_STEP_COUNT
 from exactstream.storage import ReadPriority
-from exactstream.storage.hedging import POLL_INTERVAL_SECONDS, HedgePolicy
+from exactstream.storage.remote.hedging import POLL_INTERVAL_SECONDS, HedgePolicy
 from tests.simulation.scheduler import Scheduler as Clock
 
 STEP_SECONDS = 0.5

@@ -7,7 +7,7 @@ from unittest.mock import patch
 
 import pytest
 
-from exactstream.checkpoint.lineage_store import LineageStore
+from exactstream.checkpoint.step_log.lineage_store import LineageStore
 from exactstream.errors import CheckpointError
 from tests.simulation.elastic.faults import FAULTS, ElasticFaultInjector
 from tests.simulation.elastic.simulation import ElasticSimulation

@@ -7,7 +7,7 @@ from unittest.mock import patch
 
 import pytest
 
-from exactstream.coordination.step_log_writer import StepLogWriter
+from exactstream.coordination.coordinator.step_log_writer import StepLogWriter
 from tests.simulation.faults import FAULTS
 from tests.simulation.runner import Summary, run_schedules
 from tests.simulation.simulation import Simulation

@@ -6,7 +6,7 @@ from random import Random
 import numpy as np
 from msgspec.structs import replace
 
-from exactstream.checkpoint.corpora import CorpusFiles
+from exactstream.checkpoint.resume.corpora import CorpusFiles
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.state import (
     CompiledRowIds,

@@ -18,13 +18,13 @@ from exactstream import (
     list_checkpoints,
     roll_back_to_checkpoint,
 )
-from exactstream.checkpoint.lineage_store import LineageStore
 from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.redaction import REDACTED_MESSAGE, redact_location
-from exactstream.checkpoint.skip_replay import SkipResolver
+from exactstream.checkpoint.skips.replay import SkipResolver
+from exactstream.checkpoint.step_log.lineage_store import LineageStore
 from exactstream.cli import main
-from exactstream.coordination import step_log_writer
+from exactstream.coordination.coordinator import step_log_writer
 from exactstream.errors import CheckpointError, ConfigurationError, RolledBackError, TransformError
 from exactstream.storage import open_store
 from tests.support.loader_jobs import create_corpus, run_ranks

@@ -8,7 +8,7 @@ import pytest
 
 from exactstream.errors import StorageError
 from exactstream.storage import ObjectChangedError, open_store
-from exactstream.storage.azure_config import find_gateway_sas
+from exactstream.storage.remote.azure_config import find_gateway_sas
 from tests.storage.test_error_text import OBJECT_HEADERS, create_options
 from tests.support.credential_server import create_error_response, run_http_server
 

@@ -10,8 +10,8 @@ import pytest
 
 from exactstream.errors import ConfigurationError
 from exactstream.storage import StorageOptions, open_store
-from exactstream.storage.azure_config import resolve_azure_config
-from exactstream.storage.s3_config import S3Settings
+from exactstream.storage.remote.azure_config import resolve_azure_config
+from exactstream.storage.remote.s3_config import S3Settings
 from tests.conftest import set_environment
 from tests.support.credential_server import run_http_server
 

@@ -217,7 +217,7 @@ def test_page_does_not_hide_a_gcs_job_without_its_log(bucket, tmp_path):
 
 def test_page_does_not_hide_the_gcs_models_of_another_job(bucket, tmp_path):
     pytest.importorskip("torch")
-    from exactstream.integrations.model_location import ModelLocation
+    from exactstream.integrations.distributed_checkpoint.model_location import ModelLocation
 
     open_store(bucket.url).write_object(f"models/{MODEL_NAME}/.metadata", DATA)
     with run_gcs_outage(bucket) as (options, recovered):

@@ -8,8 +8,9 @@ import json
 import pytest
 
 from exactstream.errors import ConfigurationError, StorageError
-from exactstream.storage import StorageOptions, client_errors, open_store
-from exactstream.storage.client import get_client
+from exactstream.storage import StorageOptions, open_store
+from exactstream.storage.remote import client_errors
+from exactstream.storage.remote.client import get_client
 from exactstream.storage.urls import parse_url
 from tests.support.credential_server import create_error_response, run_http_server
 from tests.support.minio import find_free_port

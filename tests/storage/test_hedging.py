@@ -9,8 +9,9 @@ from contextlib import closing
 import pytest
 from obstore.exceptions import GenericError
 
-from exactstream.storage import ReadPriority, StorageOptions, hedging, open_store
-from exactstream.storage.hedging import HEDGE_DELAY_SECONDS, HedgePolicy, RequestRunner
+from exactstream.storage import ReadPriority, StorageOptions, open_store
+from exactstream.storage.remote import hedging
+from exactstream.storage.remote.hedging import HEDGE_DELAY_SECONDS, HedgePolicy, RequestRunner
 from exactstream.threads import DaemonThreadPool
 from tests.storage.test_remote_faults import UNREACHED_TIMEOUT_SECONDS
 from tests.support.loader_jobs import wait_until

@@ -14,7 +14,8 @@ from exactstream import Loader, build_index
 from exactstream.checkpoint.redaction import delete_row_caches
 from exactstream.errors import StorageError
 from exactstream.index.selection.selector import SelectionRequest, select_files
-from exactstream.storage import StorageOptions, open_store, posix
+from exactstream.storage import StorageOptions, open_store
+from exactstream.storage.posix import store as posix
 from exactstream.storage.temporary_file import open_temporary_file
 from tests.storage.test_error_text import create_options
 from tests.storage.test_redirects import run_gateway

@@ -8,8 +8,8 @@ import pytest
 from exactstream import Loader, LoaderOptions, Source, StorageOptions, build_index, remove_copies
 from exactstream.errors import DataError
 from exactstream.index.layout import LOG_DIRECTORY
-from exactstream.runtime import root_bundle
-from exactstream.runtime.root_bundle import RootBundle
+from exactstream.runtime.launch import root_bundle
+from exactstream.runtime.launch.root_bundle import RootBundle
 from exactstream.storage import open_store
 from tests.support.loader_jobs import wait_until
 

@@ -11,8 +11,9 @@ import pytest
 
 from exactstream import Loader, LoaderOptions, build_index
 from exactstream.errors import StorageError
-from exactstream.storage import StorageOptions, mounts, open_store
-from exactstream.storage.posix import PosixStore
+from exactstream.storage import StorageOptions, open_store
+from exactstream.storage.posix import mounts
+from exactstream.storage.posix.store import PosixStore
 from tests.support.loader_jobs import create_corpus, wait_until
 from tests.support.progress import save_progress
 

@@ -9,7 +9,8 @@ from contextlib import closing
 import pytest
 
 from exactstream.errors import StorageError
-from exactstream.storage import open_store, remnants
+from exactstream.storage import open_store
+from exactstream.storage import unlisted_objects as remnants
 from exactstream.storage.base import ObjectChangedError
 from exactstream.storage.object_editor import ObjectEditor
 from tests.support.fault_proxy import run_fault_proxy

@@ -12,8 +12,8 @@ import pytest
 
 from exactstream.errors import StorageError
 from exactstream.storage import ObjectChangedError, StorageOptions, open_store
-from exactstream.storage.posix import SequentialReader
-from exactstream.storage.remnants import clean_remnants
+from exactstream.storage.posix.store import SequentialReader
+from exactstream.storage.unlisted_objects import clean_remnants
 
 
 @pytest.fixture(params=["unnamed", "named"])

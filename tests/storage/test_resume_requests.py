@@ -23,8 +23,8 @@ from exactstream.index import open_index
 from exactstream.index.building import publish
 from exactstream.index.deletion import row_id_lists
 from exactstream.index.layout import ROOT_NAME
-from exactstream.reading import planner
-from exactstream.runtime.shared_roots import read_shared_roots
+from exactstream.reading import read_planner as planner
+from exactstream.runtime.launch.shared_roots import read_shared_roots
 from exactstream.storage import open_store
 from tests.conftest import set_environment
 from tests.storage.test_jobs import create_remote_job, verify_epoch

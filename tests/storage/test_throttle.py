@@ -8,7 +8,7 @@ import pytest
 
 from exactstream.errors import StorageError
 from exactstream.storage import StorageOptions, open_store
-from exactstream.storage.query_backend import _parse_retry_after
+from exactstream.storage.remote.query_backend import _parse_retry_after
 from exactstream.storage.throttle import Throttle, set_worker_count
 from tests.storage.test_error_text import OBJECT_HEADERS, create_options
 from tests.support.credential_server import create_error_response, run_http_server

@@ -16,8 +16,9 @@ import pytest
 
 from exactstream import Loader, LoaderOptions, StorageOptions, build_index
 from exactstream.errors import StorageError
-from exactstream.storage import mounts, open_store
-from exactstream.storage.remnants import clean_remnants
+from exactstream.storage import open_store
+from exactstream.storage.posix import mounts
+from exactstream.storage.unlisted_objects import clean_remnants
 from exactstream.threads import DaemonThreadPool
 from tests.storage.test_moved_corpus import copy_objects
 from tests.support.jsonl_files import encode_rows

@@ -8,7 +8,8 @@ from itertools import pairwise
 import pytest
 
 from exactstream.errors import StorageError
-from exactstream.storage import StorageOptions, check_conditional_create, client, open_store
+from exactstream.storage import StorageOptions, check_conditional_create, open_store
+from exactstream.storage.remote import client
 from tests.storage.test_error_text import create_options
 from tests.support.credential_server import create_error_response, run_http_server
 

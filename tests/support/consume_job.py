@@ -11,8 +11,8 @@ from exactstream import build_index, list_checkpoints, roll_back_to_checkpoint
 from exactstream.cli import main
 from exactstream.testing.corpus import generate_corpus
 from exactstream.testing.events import LOG_FILE_PATTERN
-from exactstream.testing.verification.expected_rows import DataFiles
-from exactstream.testing.verification.verifier import VerificationOptions, verify_logs
+from exactstream.verification.expected_rows import DataFiles
+from exactstream.verification.verifier import VerificationOptions, verify_logs
 
 TRANSFORM = "exactstream.cli.demo_corpus:tokenize_row"
 COMMAND = [sys.executable, "-m", "exactstream"]

@@ -14,8 +14,8 @@ from itertools import islice
 from unittest.mock import patch
 
 from exactstream import Loader, PackingOptions, Source, build_index
-from exactstream.index import build, open_index
-from exactstream.index.building import early_publication, publish
+from exactstream.index import open_index
+from exactstream.index.building import build, early_publication, publish
 from tests.promises.seeds import run_seeds
 from tests.support.elastic_jobs import ElasticJob, describe_batch
 from tests.support.loader_jobs import run_ranks

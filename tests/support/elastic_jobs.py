@@ -71,7 +71,7 @@ class WorkerProcess:
 
     def __init__(self, arguments):
         context = multiprocessing.get_context("forkserver")
-        context.set_forkserver_preload([__name__, "exactstream.runtime.elastic_backend"])
+        context.set_forkserver_preload([__name__, "exactstream.runtime.elastic.backend"])
         self._connection, other_end = context.Pipe()
         arguments = (other_end, dict(os.environ), arguments)
         self._process = context.Process(target=_serve_commands, args=arguments)

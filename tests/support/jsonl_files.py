@@ -10,7 +10,7 @@ import numpy as np
 import zstandard
 
 from exactstream.index import open_index
-from exactstream.index.build import build_index
+from exactstream.index.building.build import build_index
 
 
 def generate_rows(row_count, mean_word_count=40, seed=0):

@@ -10,17 +10,17 @@ import msgspec
 import numpy as np
 
 from exactstream.checkpoint.bad_rows import encode_bad_rows
-from exactstream.coordination.audited_planner import AuditedPlanner
-from exactstream.coordination.collector import CheckpointCollector
+from exactstream.coordination.coordinator.audited_planner import AuditedPlanner
+from exactstream.coordination.coordinator.collector import CheckpointCollector
 from exactstream.coordination.messages import CursorReport, RunSettings
 from exactstream.formats.row_table import create_object_array
 from exactstream.order.buffers import RowResults, SkippedRows
 from exactstream.order.events import ProbeReport, ProbeRequest
 from exactstream.order.invariants import check_state
+from exactstream.order.packing.token_fields import create_records
+from exactstream.order.packing.token_rows import TokenRows
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.state import BadRow, JobState, RowOutcome
-from exactstream.order.token_fields import create_records
-from exactstream.order.token_rows import TokenRows
 from tests.support.row_variants import EXCLUDED, FILTERED, RevisedLength
 from tests.support.sequential_model import Item
 

@@ -11,7 +11,7 @@ from itertools import islice
 from pathlib import Path
 
 from exactstream import Loader, Source, build_index
-from exactstream.storage.posix import PosixStore
+from exactstream.storage.posix.store import PosixStore
 from tests.support.progress import save_progress
 
 

@@ -12,7 +12,7 @@ import zstandard
 
 from exactstream import Loader, build_index
 from exactstream.storage import open_store
-from exactstream.testing.verification.data_files import iterate_file_rows, list_data_files
+from exactstream.verification.data_files import iterate_file_rows, list_data_files
 
 EOS_TOKEN_ID = 50256
 

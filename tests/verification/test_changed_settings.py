@@ -5,9 +5,9 @@ from unittest.mock import patch
 import pytest
 
 from exactstream import fork_checkpoint, iterate_bad_rows, list_checkpoints, roll_back_to_checkpoint
-from exactstream.checkpoint.branch_selection import BranchSelector
+from exactstream.checkpoint.skips.branch_selection import BranchSelector
 from exactstream.errors import ConfigurationError
-from exactstream.testing.verification import verifier
+from exactstream.verification import verifier
 from tests.cli.test_changed_job import NEW_TRANSFORM
 from tests.support.consume_job import ConsumeJob, run_command
 from tests.verification.test_branched_histories import get_checkpoint_id, roll_back_job
@@ -283,7 +283,7 @@ def test_fork_of_a_fork(job, second_step):
 
 def skip_steps_in_format_2(job, step, skip_steps):
     """Checkpoint formats 1 and 2 store only step numbers."""
-    with patch("exactstream.checkpoint.skip_definition._align_bounds", lambda *_: ()):
+    with patch("exactstream.checkpoint.skips.definition._align_bounds", lambda *_: ()):
         roll_back_job(job, step, skip_steps=skip_steps)
 
 

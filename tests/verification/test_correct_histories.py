@@ -6,7 +6,7 @@ import random
 import pytest
 
 from exactstream import list_checkpoints, roll_back_to_checkpoint
-from exactstream.testing.verification import parallel
+from exactstream.verification import parallel
 from tests.support.consume_job import ConsumeJob
 
 

@@ -10,7 +10,7 @@ import zstandard
 
 from exactstream.errors import DataError
 from exactstream.storage import open_store
-from exactstream.testing.verification.data_files import iterate_file_rows, list_data_files
+from exactstream.verification.data_files import iterate_file_rows, list_data_files
 from tests.support.consume_job import ConsumeJob
 
 GOOD_ROWS = [

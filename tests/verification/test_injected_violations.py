@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from exactstream import iterate_bad_rows, list_checkpoints, roll_back_to_checkpoint
 from exactstream.errors import ConfigurationError, DataError
-from exactstream.testing.verification import verifier
+from exactstream.verification import verifier
 from tests.support.consume_job import ConsumeJob
 
 PACKING = "--sequence-length 96 --separator-token-id 256"

@@ -8,7 +8,7 @@ import psutil
 import pytest
 
 from exactstream.errors import ExactStreamError
-from exactstream.testing.verification.parallel import Workspace
+from exactstream.verification.parallel import Workspace
 
 LARGE_BYTE_COUNT = 1 << 30
 map_tasks = Workspace("unused", process_count=2, task_size=1).map_tasks

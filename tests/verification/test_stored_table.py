@@ -4,7 +4,7 @@ from itertools import combinations_with_replacement
 
 import numpy as np
 
-from exactstream.testing.verification.stored_table import StoredTable
+from exactstream.verification.stored_table import StoredTable
 
 PARTS = [[5, 5], [], [-3, 250, 7], [2**40, 2**40 + 2**32 - 1], [-(2**63), 2**63 - 1], [0]]
 

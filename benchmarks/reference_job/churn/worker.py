@@ -44,7 +44,7 @@ class JoinTimer:
     """Observes the loader's internals for the time table. It changes nothing."""
 
     def __init__(self) -> None:
-        from exactstream.elastic.member import MemberSession
+        from exactstream.elastic.member.member import MemberSession
         from exactstream.elastic.messages import GroupEvent, GroupStart, MemberPlans
         from exactstream.exchange.fetcher import ItemFetcher
 

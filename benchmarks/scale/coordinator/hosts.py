@@ -23,7 +23,7 @@ from exactstream.coordination.transport.address import Address
 from exactstream.coordination.transport.framing import MAX_FRAME_BYTES, SocketConnection
 from exactstream.coordination.transport.network import NetworkThread
 from exactstream.coordination.transport.rendezvous import Rendezvous, StoreRendezvous
-from exactstream.coordination.worker import WorkerSession
+from exactstream.coordination.worker.session import WorkerSession
 from exactstream.options import LoaderOptions, TimeoutOptions
 from exactstream.order.events import (
     Confirmation,

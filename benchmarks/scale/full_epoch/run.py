@@ -9,8 +9,8 @@ import numpy as np
 from benchmarks.scale.hosts import HostPool
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.checkpoint.run_log import RunLog, RunLogSettings
-from exactstream.coordination.audited_planner import AuditedPlanner
-from exactstream.coordination.collector import CheckpointCollector
+from exactstream.coordination.coordinator.audited_planner import AuditedPlanner
+from exactstream.coordination.coordinator.collector import CheckpointCollector
 from exactstream.coordination.messages import CheckpointOutcome, RunSettings
 from exactstream.order.events import PlannerEvent, SummaryRequest
 from exactstream.order.state import JobSettings

@@ -7,7 +7,6 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from exactstream.checkpoint.bad_row_check import SegmentSummary, check_segment_names
 from exactstream.checkpoint.bad_rows import BadRowChunk
 from exactstream.checkpoint.encoding import PendingObjects
 from exactstream.checkpoint.log import run_requests
@@ -15,7 +14,8 @@ from exactstream.checkpoint.manifest import Manifest, SettingsChange, add_manife
 from exactstream.checkpoint.names import BAD_ROW_DIRECTORY, create_checkpoint_id
 from exactstream.checkpoint.record_writer import RecordWriter
 from exactstream.checkpoint.records import CheckpointEntry, StartRecord
-from exactstream.checkpoint.resume_reader import ResumeReader
+from exactstream.checkpoint.resume.bad_row_check import SegmentSummary, check_segment_names
+from exactstream.checkpoint.resume.reader import ResumeReader
 from exactstream.errors import (
     CheckpointLocationLostError,
     CheckpointOutcomeUnknownError,

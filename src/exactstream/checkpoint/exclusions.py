@@ -11,7 +11,6 @@ from itertools import compress
 import msgspec
 from msgspec.structs import replace
 
-from exactstream.checkpoint.corpora import CorpusFiles, JobExclusions, find_file_table
 from exactstream.checkpoint.encoding import (
     ObjectReference,
     compute_checksum,
@@ -22,6 +21,7 @@ from exactstream.checkpoint.encoding import (
 from exactstream.checkpoint.manifest import Manifest
 from exactstream.checkpoint.names import EXCLUSION_DIRECTORY
 from exactstream.checkpoint.records import LogRecord
+from exactstream.checkpoint.resume.corpora import CorpusFiles, JobExclusions, find_file_table
 from exactstream.errors import ConfigurationError
 from exactstream.order.state import Exclusions, JobSettings, SourceSettings
 from exactstream.storage import Store

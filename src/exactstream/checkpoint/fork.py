@@ -8,9 +8,7 @@ from contextlib import closing, suppress
 from msgspec.structs import replace
 
 from exactstream.checkpoint import names
-from exactstream.checkpoint.bad_row_check import SegmentSummary
 from exactstream.checkpoint.bad_rows import iterate_chunks
-from exactstream.checkpoint.branch_selection import BranchSelector
 from exactstream.checkpoint.encoding import PendingObjects
 from exactstream.checkpoint.exclusions import (
     list_format_2_exclusions,
@@ -18,7 +16,6 @@ from exactstream.checkpoint.exclusions import (
     write_exclusions,
 )
 from exactstream.checkpoint.history import CheckpointHistory, read_checkpoint
-from exactstream.checkpoint.lineages import copy_lineage
 from exactstream.checkpoint.log import (
     append_record,
     find_record,
@@ -32,7 +29,6 @@ from exactstream.checkpoint.manifest import (
     read_manifest,
     read_settings_changes,
 )
-from exactstream.checkpoint.past_runs import find_status
 from exactstream.checkpoint.records import (
     Checkpoint,
     CheckpointEntry,
@@ -42,10 +38,14 @@ from exactstream.checkpoint.records import (
     RollbackRecord,
     find_fork_record,
 )
-from exactstream.checkpoint.row_id_check import read_later_builds
-from exactstream.checkpoint.skip_definition import upgrade_skips
-from exactstream.checkpoint.skips import SkipStore, list_saved_skips
+from exactstream.checkpoint.resume.bad_row_check import SegmentSummary
+from exactstream.checkpoint.resume.row_id_check import read_later_builds
+from exactstream.checkpoint.skips.branch_selection import BranchSelector
+from exactstream.checkpoint.skips.definition import upgrade_skips
+from exactstream.checkpoint.skips.past_runs import find_status
+from exactstream.checkpoint.skips.skipped_rows import SkipStore, list_saved_skips
 from exactstream.checkpoint.status import STATUS_SECONDS
+from exactstream.checkpoint.step_log.lineages import copy_lineage
 from exactstream.checkpoint.takedowns import copy_takedown_records
 from exactstream.errors import CheckpointError, ConfigurationError, StorageError
 from exactstream.storage import Location, MissingLocationError, StorageOptions, Store, open_store

@@ -26,7 +26,7 @@ from exactstream.checkpoint.records import (
 )
 from exactstream.checkpoint.retained import RetainedCheckpoints as RetainedCheckpoints
 from exactstream.checkpoint.retained import read_retained as read_retained
-from exactstream.checkpoint.skip_definition import add_skipped_steps
+from exactstream.checkpoint.skips.definition import add_skipped_steps
 from exactstream.errors import CheckpointError, ConfigurationError, DamagedCheckpointError
 from exactstream.order.state import BadRow
 from exactstream.storage import Location, StorageOptions, Store, open_store

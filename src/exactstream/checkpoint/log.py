@@ -16,8 +16,8 @@ from exactstream.checkpoint.records import (
 )
 from exactstream.errors import DamagedCheckpointError
 from exactstream.storage import Store
-from exactstream.storage.listing_probe import write_listing_probe
-from exactstream.storage.posix import check_new_location
+from exactstream.storage.posix.store import check_new_location
+from exactstream.storage.remote.listing_probe import write_listing_probe
 from exactstream.threads import map_requests
 
 # A killed run leaves the hint up to two records behind: a commit and an expiry. The last read

@@ -12,8 +12,8 @@ import xxhash
 from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.names import LONG_ROW_DIRECTORY, is_own_name
+from exactstream.order.packing.token_rows import TokenArray, compute_token_checksum
 from exactstream.order.state import JobState
-from exactstream.order.token_rows import TokenArray, compute_token_checksum
 from exactstream.storage import Store
 
 _DIGEST_BYTES = 8

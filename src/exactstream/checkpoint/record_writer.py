@@ -4,7 +4,6 @@ import time
 from functools import partial
 
 from exactstream.checkpoint.fence import find_fence_request
-from exactstream.checkpoint.lineages import LogRetention
 from exactstream.checkpoint.log import (
     append_record,
     find_record,
@@ -23,6 +22,7 @@ from exactstream.checkpoint.records import (
 )
 from exactstream.checkpoint.retained import RetainedCheckpoints, read_retained
 from exactstream.checkpoint.retention import list_unused_manifests, select_expired
+from exactstream.checkpoint.step_log.lineages import LogRetention
 from exactstream.errors import CheckpointLocationLostError, RunSupersededError
 from exactstream.storage import Store
 

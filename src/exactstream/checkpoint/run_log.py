@@ -5,10 +5,8 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import cast
 
-from exactstream.checkpoint.bad_row_check import SegmentSummary
 from exactstream.checkpoint.bad_rows import BadRowChunk
 from exactstream.checkpoint.checkpoint_writer import CheckpointRequest, CheckpointWriter
-from exactstream.checkpoint.corpora import CorpusFiles, write_file_tables
 from exactstream.checkpoint.encoding import encode_object
 from exactstream.checkpoint.exclusions import write_exclusions
 from exactstream.checkpoint.fence import fence_run
@@ -21,7 +19,6 @@ from exactstream.checkpoint.log import (
     read_record,
     run_requests,
 )
-from exactstream.checkpoint.logged_resume import RequestedStep, advance_point
 from exactstream.checkpoint.long_rows import list_long_rows
 from exactstream.checkpoint.names import get_record_name
 from exactstream.checkpoint.record_writer import create_location_error, create_superseded_error
@@ -33,10 +30,13 @@ from exactstream.checkpoint.records import (
     is_state_dict_metadata,
 )
 from exactstream.checkpoint.redaction import delete_row_caches
-from exactstream.checkpoint.resume_reader import ResumeReader, read_checkpoint_objects
-from exactstream.checkpoint.resumption import ResumePoint
-from exactstream.checkpoint.rollback_guard import check_rollback_holds
-from exactstream.checkpoint.skip_replay import ReplayResult
+from exactstream.checkpoint.resume.bad_row_check import SegmentSummary
+from exactstream.checkpoint.resume.corpora import CorpusFiles, write_file_tables
+from exactstream.checkpoint.resume.logged_resume import RequestedStep, advance_point
+from exactstream.checkpoint.resume.reader import ResumeReader, read_checkpoint_objects
+from exactstream.checkpoint.resume.resumption import ResumePoint
+from exactstream.checkpoint.resume.rollback_guard import check_rollback_holds
+from exactstream.checkpoint.skips.replay import ReplayResult
 from exactstream.checkpoint.takedowns import TakedownTiming, write_takedown_objects
 from exactstream.checkpoint.weight_requests import delete_weight_answers, read_weight_requests
 from exactstream.errors import CheckpointOutcomeUnknownError, DamagedCheckpointError

@@ -20,9 +20,9 @@ from exactstream.errors import ConfigurationError, ExactStreamError
 from exactstream.order.state import DEFAULT_SOURCE_NAME
 from exactstream.testing.launcher import ElasticWorkerGroup, WorkerGroup
 from exactstream.testing.quorum import Resize
-from exactstream.testing.verification.expected_rows import DataFiles
-from exactstream.testing.verification.report import VerificationReport
-from exactstream.testing.verification.verifier import VerificationOptions, verify_logs
+from exactstream.verification.expected_rows import DataFiles
+from exactstream.verification.report import VerificationReport
+from exactstream.verification.verifier import VerificationOptions, verify_logs
 
 _TRANSFORM = f"{tokenize_row.__module__}:{tokenize_row.__name__}"
 _GRACE_PERIOD_SECONDS = 10.0

@@ -136,7 +136,8 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 def _measure_import_seconds() -> float:
     """Use the main thread's CPU time, which other load on this machine affects least."""
-    code = "import exactstream.loader, exactstream.storage.remote, time; print(time.thread_time())"
+    modules = "exactstream.loader, exactstream.storage.remote.store, time"
+    code = f"import {modules}; print(time.thread_time())"
     return float(subprocess.check_output([sys.executable, "-c", code]).split()[-1])
 
 

@@ -9,8 +9,8 @@ from pathlib import Path
 
 from exactstream.checkpoint.history import iterate_bad_rows
 from exactstream.checkpoint.log import read_records
-from exactstream.checkpoint.past_runs import find_status
 from exactstream.checkpoint.records import CommitRecord, LogRecord, StartRecord
+from exactstream.checkpoint.skips.past_runs import find_status
 from exactstream.checkpoint.status import RunStatus
 from exactstream.checkpoint.timeline import (
     SLOW_RANK_CAUSE,

@@ -8,7 +8,6 @@ from contextlib import closing, redirect_stdout
 from itertools import islice
 
 from exactstream.checkpoint.log import iterate_takeovers
-from exactstream.checkpoint.past_runs import find_status
 from exactstream.checkpoint.records import (
     Checkpoint,
     ForkRecord,
@@ -17,6 +16,7 @@ from exactstream.checkpoint.records import (
     StartRecord,
     TakeoverRecord,
 )
+from exactstream.checkpoint.skips.past_runs import find_status
 from exactstream.checkpoint.status import RunStatus, read_run_status
 from exactstream.cli.arguments import create_storage_options
 from exactstream.cli.checkpoint_location import (

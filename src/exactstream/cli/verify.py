@@ -32,14 +32,14 @@ from exactstream.index.history.matched_rows import load_inherited_values
 from exactstream.index.reading.reader import read_root
 from exactstream.order.state import DEFAULT_SOURCE_NAME
 from exactstream.storage import open_store
-from exactstream.testing.verification.expected_rows import DataFiles
-from exactstream.testing.verification.report import (
+from exactstream.verification.expected_rows import DataFiles
+from exactstream.verification.report import (
     Distribution,
     EpochSummary,
     RunSummary,
     VerificationReport,
 )
-from exactstream.testing.verification.verifier import VerificationOptions, verify_logs
+from exactstream.verification.verifier import VerificationOptions, verify_logs
 
 _MAX_PRINTED_VIOLATION_COUNT = 50
 

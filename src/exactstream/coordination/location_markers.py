@@ -7,7 +7,7 @@ from functools import partial
 import xxhash
 
 from exactstream.coordination.channel import Connection, Envelope, encode_frame
-from exactstream.coordination.log_writer import SubmitTask
+from exactstream.coordination.coordinator.log_writer import SubmitTask
 from exactstream.coordination.messages import LocationMarker
 from exactstream.storage import Store
 

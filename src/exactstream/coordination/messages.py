@@ -13,9 +13,9 @@ from msgspec.structs import astuple
 from exactstream import errors
 from exactstream.assignment.settings import BalanceSettings
 from exactstream.checkpoint.bad_rows import BadRowChunk
-from exactstream.checkpoint.logged_resume import RequestedStep
 from exactstream.checkpoint.records import CheckpointEntry
-from exactstream.checkpoint.skip_replay import ReplayTask
+from exactstream.checkpoint.resume.logged_resume import RequestedStep
+from exactstream.checkpoint.skips.replay import ReplayTask
 from exactstream.checkpoint.status import RunStatus
 from exactstream.exchange.messages import ExchangeEvent, ExchangeRequest
 from exactstream.metrics import Stall

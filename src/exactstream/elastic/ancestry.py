@@ -5,9 +5,9 @@ from dataclasses import dataclass
 
 from exactstream.checkpoint.bad_rows import iterate_segments
 from exactstream.checkpoint.history import read_parent
-from exactstream.checkpoint.lineage_store import LineageStore
 from exactstream.checkpoint.log import iterate_takeovers, read_record
 from exactstream.checkpoint.records import CheckpointEntry, LogRecord, StartRecord
+from exactstream.checkpoint.step_log.lineage_store import LineageStore
 from exactstream.errors import CheckpointError
 from exactstream.order.batch_sizes import splice_batch_sizes
 from exactstream.order.state import BadRow, JobSettings

@@ -3,8 +3,8 @@
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-from exactstream.coordination.auditor import Auditor, Probe
-from exactstream.coordination.failure_router import FailureRouter
+from exactstream.coordination.coordinator.auditor import Auditor, Probe
+from exactstream.coordination.coordinator.failure_router import FailureRouter
 from exactstream.order.events import AuditEvent, AuditorEvent, ProbeRequest
 from exactstream.order.state import JobSettings, JobState
 

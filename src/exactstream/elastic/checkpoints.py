@@ -15,8 +15,9 @@ from msgspec.structs import replace
 from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.checkpoint.checkpoint_writer import CheckpointRequest
 from exactstream.checkpoint.records import CheckpointEntry
-from exactstream.checkpoint.run_samples import write_run_samples
-from exactstream.coordination.commit_queue import CommitQueue, SubmitTask
+from exactstream.checkpoint.resume.run_samples import write_run_samples
+from exactstream.coordination.coordinator.commit_queue import CommitQueue, SubmitTask
+from exactstream.coordination.coordinator.quorum import CheckpointQuorum, PendingCheckpoint
 from exactstream.coordination.messages import (
     CheckpointKey,
     CheckpointOutcome,
@@ -24,7 +25,6 @@ from exactstream.coordination.messages import (
     DependencyResult,
     RunSettings,
 )
-from exactstream.coordination.quorum import CheckpointQuorum, PendingCheckpoint
 from exactstream.elastic.audit import GroupAuditor
 from exactstream.elastic.group_log import GroupLog
 from exactstream.elastic.messages import ModelPosition, NextBlocks

@@ -8,17 +8,14 @@ from typing import NamedTuple
 import xxhash
 from msgspec.structs import replace
 
-from exactstream.checkpoint.bad_row_check import check_segment_names
 from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.checkpoint.checkpoint_writer import CheckpointRequest, CheckpointWriter
-from exactstream.checkpoint.lineage_store import LineageStore
 from exactstream.checkpoint.log import (
     confirm_new_location,
     read_log_end,
     read_record,
 )
 from exactstream.checkpoint.manifest import SettingsChange, read_changes_until, read_manifest
-from exactstream.checkpoint.past_runs import find_unskipped_step
 from exactstream.checkpoint.record_writer import RecordWriter, create_location_error
 from exactstream.checkpoint.records import (
     CheckpointEntry,
@@ -27,9 +24,12 @@ from exactstream.checkpoint.records import (
     RollbackRecord,
     StartRecord,
 )
-from exactstream.checkpoint.resumption import ResumePoint
-from exactstream.checkpoint.rollback_guard import check_rollback_holds
+from exactstream.checkpoint.resume.bad_row_check import check_segment_names
+from exactstream.checkpoint.resume.resumption import ResumePoint
+from exactstream.checkpoint.resume.rollback_guard import check_rollback_holds
 from exactstream.checkpoint.run_log import NO_CHECKPOINT, LogUser, RunLogSettings
+from exactstream.checkpoint.skips.past_runs import find_unskipped_step
+from exactstream.checkpoint.step_log.lineage_store import LineageStore
 from exactstream.elastic.ancestry import Ancestry, get_step
 from exactstream.elastic.launch import create_group_writer_id, parse_launch_id
 from exactstream.elastic.launch_fence import LaunchFence

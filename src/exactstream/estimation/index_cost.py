@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
 
-from exactstream.index.build import adapt_scan_options
+from exactstream.index.building.build import adapt_scan_options
 from exactstream.index.building.build_plan import BuildPlan
 from exactstream.index.building.builder import RankBuilder
 from exactstream.index.building.copy_decision import is_copy_certain

@@ -11,7 +11,7 @@ from exactstream.options import PrefetchOptions
 from exactstream.reading.memory import PAGE_SHARE
 from exactstream.reading.read_policy import FIRST_STEP_COUNT
 from exactstream.reading.read_queue import limit_request_bytes
-from exactstream.storage.hedging import HEDGE_DELAY_SECONDS
+from exactstream.storage.remote.hedging import HEDGE_DELAY_SECONDS
 
 # The requests that precede a resume's first read, one after another: the index root, the write of
 # the coordinator's address, the log's hint, its last record, the absent next one, the manifest, the

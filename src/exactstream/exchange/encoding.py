@@ -17,7 +17,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from exactstream.order.packing import PackedFragment, PackedSequence
+from exactstream.order.packing.sequences import PackedFragment, PackedSequence
 
 _SCALAR_TYPES = frozenset({type(None), bool, int, float, str, bytes})
 _COLLECTION_TYPES: dict[str, Any] = {t.__name__: t for t in (list, tuple, set, frozenset)}

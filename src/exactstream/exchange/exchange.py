@@ -23,7 +23,7 @@ from exactstream.exchange.messages import (
     StepPlan,
     StepReport,
 )
-from exactstream.order.packing import get_field_types
+from exactstream.order.packing.sequences import get_field_types
 from exactstream.order.shuffle import IntArray
 
 _DEMAND_SECONDS = 0.1  # Shorter waits for a plan are common, as at a resume.

@@ -14,7 +14,7 @@ from exactstream.assignment.settings import BalanceSettings
 from exactstream.errors import ConfigurationError, TransformError, redact_secrets
 from exactstream.exchange.encoding import UnencodableError, encode_item
 from exactstream.exchange.frames import MAX_BODY_BYTES
-from exactstream.order.packing import PackedSequences, split_sequence
+from exactstream.order.packing.sequences import PackedSequences, split_sequence
 from exactstream.order.shuffle import IntArray
 from exactstream.order.steps import ROW_ID, Step, StepSummary
 from exactstream.packed_collator import count_targets

@@ -20,9 +20,7 @@ from exactstream.formats.base import (
 from exactstream.formats.row_table import DATA, ByteRowCodec, RowTable, create_object_array
 from exactstream.formats.sized_rows import SampleDecoder, check_columns, decode_offsets
 from exactstream.formats.token_options import MAX_TOKEN_ID, TokenFileOptions
-from exactstream.order.ragged import encode_runs
-from exactstream.order.shuffle import compute_offsets
-from exactstream.order.token_rows import (
+from exactstream.order.packing.token_rows import (
     BUFFER_INDEX,
     BYTE_OFFSET,
     ITEM_SIZES,
@@ -32,6 +30,8 @@ from exactstream.order.token_rows import (
     TokenRows,
     convert_token_ids,
 )
+from exactstream.order.ragged import encode_runs
+from exactstream.order.shuffle import compute_offsets
 
 TOKEN_COLUMN = "token_ids"
 # A key of a `RowTable`: the type code of `TokenRows`, and the row's last token. The code is

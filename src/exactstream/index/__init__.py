@@ -1,4 +1,4 @@
-"""The index of a corpus. `exactstream.index.build` creates one."""
+"""The index of a corpus. `exactstream.index.building.build` creates one."""
 
 from exactstream.formats.base import Block
 from exactstream.index.file_table import IndexedFile, describe_corpus_difference

@@ -10,7 +10,7 @@ import numpy as np
 import torch
 
 from exactstream.errors import ConfigurationError
-from exactstream.order.packing import PackedSequence
+from exactstream.order.packing.sequences import PackedSequence
 from exactstream.packed_collator import PackedCollator
 
 _MAX_DOCUMENT_LENGTH = 8

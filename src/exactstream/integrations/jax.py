@@ -15,12 +15,16 @@ from numpy.typing import NDArray
 
 from exactstream.batch import Batch
 from exactstream.errors import ConfigurationError
-from exactstream.integrations.fixed_microbatches import (
+from exactstream.integrations.trainers.fixed_microbatches import (
     MicrobatchReader,
     get_packing,
     get_sample_length,
 )
-from exactstream.integrations.trainer_state import MeshPosition, get_sequence_length, has_fragments
+from exactstream.integrations.trainers.trainer_state import (
+    MeshPosition,
+    get_sequence_length,
+    has_fragments,
+)
 from exactstream.loader import Loader
 from exactstream.packed_collator import PackedCollator
 from exactstream.validation import check_optional_count, check_type

@@ -13,13 +13,13 @@ from megatron.training.global_vars import get_args, get_run_config
 from torch import distributed
 
 from exactstream.errors import ConfigurationError
-from exactstream.integrations.attributes import override_attribute
-from exactstream.integrations.fixed_microbatches import get_sample_length
 from exactstream.integrations.megatron import MegatronLoader, MicrobatchIterator
-from exactstream.integrations.megatron_batch_sizes import follow_batch_sizes
-from exactstream.integrations.megatron_checkpoints import MegatronCheckpoints, restore_models
-from exactstream.integrations.megatron_flags import check_fragment_flags, convert_flags
-from exactstream.integrations.trainer_state import has_fragments, run_in_first_process
+from exactstream.integrations.megatron.batch_sizes import follow_batch_sizes
+from exactstream.integrations.megatron.checkpoints import MegatronCheckpoints, restore_models
+from exactstream.integrations.megatron.flags import check_fragment_flags, convert_flags
+from exactstream.integrations.trainers.attributes import override_attribute
+from exactstream.integrations.trainers.fixed_microbatches import get_sample_length
+from exactstream.integrations.trainers.trainer_state import has_fragments, run_in_first_process
 from exactstream.loader import Loader
 
 # The states of 503a2e6 lack this key. That release masked the target after each row's end, whatever

@@ -9,8 +9,12 @@ import orbax.checkpoint as ocp
 
 from exactstream.batch import Batch
 from exactstream.errors import CheckpointError, ConfigurationError
-from exactstream.integrations.model_files import sync_model
-from exactstream.integrations.trainer_state import check_resumable, mark_model_saved, resume_loader
+from exactstream.integrations.trainers.model_files import sync_model
+from exactstream.integrations.trainers.trainer_state import (
+    check_resumable,
+    mark_model_saved,
+    resume_loader,
+)
 from exactstream.loader import Loader
 
 ITEM_NAME = "loader"

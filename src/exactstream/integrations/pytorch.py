@@ -13,7 +13,7 @@ from torch.distributed.device_mesh import DeviceMesh
 
 from exactstream.batch import CollateWrapper, MicrobatchCollator
 from exactstream.errors import ConfigurationError
-from exactstream.integrations.trainer_state import MeshPosition
+from exactstream.integrations.trainers.trainer_state import MeshPosition
 
 _RELAXED_CAPTURE_MODE = 2  # CU_STREAM_CAPTURE_MODE_RELAXED
 

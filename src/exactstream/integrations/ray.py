@@ -10,8 +10,8 @@ from ray.train.collective import broadcast_from_rank_zero
 
 from exactstream.batch import Batch
 from exactstream.errors import CheckpointError, ConfigurationError
-from exactstream.integrations.model_files import sync_model
-from exactstream.integrations.trainer_state import (
+from exactstream.integrations.trainers.model_files import sync_model
+from exactstream.integrations.trainers.trainer_state import (
     WrongModelError,
     check_resumable,
     mark_model_saved,
@@ -19,7 +19,7 @@ from exactstream.integrations.trainer_state import (
     run_in_first_process,
 )
 from exactstream.loader import Loader
-from exactstream.runtime.environment import find_ray_context
+from exactstream.runtime.launch.environment import find_ray_context
 from exactstream.validation import check_type
 
 _FILE_NAME = "exactstream-loader.json"

@@ -8,7 +8,10 @@ from numpy.typing import NDArray
 
 from exactstream.errors import TransformError
 from exactstream.order.events import SplitSummary
-from exactstream.order.packing import PackedSequences
+from exactstream.order.packing.row_estimates import RowCountEstimator
+from exactstream.order.packing.sequences import PackedSequences
+from exactstream.order.packing.token_ranges import TokenRangeTable
+from exactstream.order.packing.token_rows import TokenRows
 from exactstream.order.queues import BAD_ROW_COUNT, CURSOR, CURSOR_RECORD, TOKEN_OFFSET, QueueTable
 from exactstream.order.ragged import (
     EMPTY_INTEGERS,
@@ -17,11 +20,8 @@ from exactstream.order.ragged import (
     extend_array,
     sum_groups,
 )
-from exactstream.order.row_estimates import RowCountEstimator
 from exactstream.order.shuffle import IntArray, compute_offsets
 from exactstream.order.state import DROPPED_STAGE, NONDETERMINISM_MESSAGE, BadRow
-from exactstream.order.token_ranges import TokenRangeTable
-from exactstream.order.token_rows import TokenRows
 from exactstream.order.withheld import WithheldRowTable
 
 # A record describes one position. Its length counts the *units* that the row gives its queue:

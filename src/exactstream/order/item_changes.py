@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from exactstream.order.events import PassedRow, SlotReport
-from exactstream.order.packing import PackedSequences, count_fragment_tokens
+from exactstream.order.packing.sequences import PackedSequences, count_fragment_tokens
 from exactstream.order.queues import BAD_ROW_COUNT, CURSOR, TOKEN_CHECKSUM, TOKEN_OFFSET
 from exactstream.order.ragged import EMPTY_INTEGERS, encode_runs, sum_groups
 from exactstream.order.shuffle import IntArray, derive_keys

@@ -6,9 +6,9 @@ from typing import Protocol
 
 import numpy as np
 
+from exactstream.order.frozen.layout_v1 import LayoutV1
 from exactstream.order.layout_base import Layout
 from exactstream.order.layout_subset import SubsetLayout
-from exactstream.order.layout_v1 import LayoutV1
 from exactstream.order.layout_v2 import LayoutV2
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import IntArray, compute_offsets, derive_key

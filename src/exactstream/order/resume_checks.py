@@ -13,10 +13,10 @@ from exactstream.order.batch_sizes import (
 )
 from exactstream.order.changes import apply_weights, compute_period, count_built_items
 from exactstream.order.comparison import find_differing_step
+from exactstream.order.packing.token_ranges import SAME_TOKENS_CHECKSUM
 from exactstream.order.row_changes import has_same_tokenization
 from exactstream.order.schedule import create_next_phase
 from exactstream.order.state import JobSettings, JobState, Phase
-from exactstream.order.token_ranges import SAME_TOKENS_CHECKSUM
 
 
 def check_resumable(settings: JobSettings, saved: JobSettings, state: JobState) -> None:

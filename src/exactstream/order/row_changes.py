@@ -4,6 +4,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from exactstream.order.packing.token_ranges import CHANGED_TOKENS_CHECKSUM, SAME_TOKENS_CHECKSUM
 from exactstream.order.schedule import create_next_phase
 from exactstream.order.state import (
     JobSettings,
@@ -14,7 +15,6 @@ from exactstream.order.state import (
     SourceSettings,
     TokenRanges,
 )
-from exactstream.order.token_ranges import CHANGED_TOKENS_CHECKSUM, SAME_TOKENS_CHECKSUM
 
 
 def apply_row_changes(settings: JobSettings, saved: JobSettings, state: JobState) -> JobState:

@@ -1,7 +1,7 @@
 """Selects the schedule of a phase's order version."""
 
+from exactstream.order.frozen.schedule_v1 import ScheduleV1
 from exactstream.order.schedule_base import EMPTY_SLOT, Schedule
-from exactstream.order.schedule_v1 import ScheduleV1
 from exactstream.order.schedule_v2 import ScheduleV2
 from exactstream.order.state import JobState, Phase
 

@@ -9,7 +9,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from exactstream.errors import TransformError
-from exactstream.order.best_fit_buffer import BestFitBuffer
 from exactstream.order.buffers import ResultBuffer
 from exactstream.order.events import (
     Confirmation,
@@ -22,6 +21,8 @@ from exactstream.order.events import (
     SummaryRequest,
 )
 from exactstream.order.item_changes import ItemRecorder
+from exactstream.order.packing.best_fit_buffer import BestFitBuffer
+from exactstream.order.packing.token_buffer import TokenBuffer
 from exactstream.order.queues import BAD_ROW_COUNT, CURSOR, QueueTable, restart_cursors
 from exactstream.order.ragged import EMPTY_INTEGERS
 from exactstream.order.schedule import create_schedule
@@ -39,7 +40,6 @@ from exactstream.order.state import (
     selects_rows,
 )
 from exactstream.order.steps import AssembledRounds, CursorChanges, StepBoundary, StepBuilder
-from exactstream.order.token_buffer import TokenBuffer
 from exactstream.order.withheld import WithheldRowTable
 
 

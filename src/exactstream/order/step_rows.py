@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator
 import numpy as np
 import zstandard
 
-from exactstream.order.packing import count_fragment_tokens
+from exactstream.order.packing.sequences import count_fragment_tokens
 from exactstream.order.ragged import encode_runs
 from exactstream.order.row_ranges import RowRanges, encode_ascending
 from exactstream.order.shuffle import IntArray

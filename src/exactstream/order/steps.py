@@ -11,7 +11,7 @@ import numpy as np
 from msgspec import Struct
 
 from exactstream.order.ownership import get_owner
-from exactstream.order.packing import PackedSequences, concatenate_sequences
+from exactstream.order.packing.sequences import PackedSequences, concatenate_sequences
 from exactstream.order.queues import CursorSnapshot
 from exactstream.order.shuffle import IntArray, derive_keys
 from exactstream.order.state import BadRow, JobSettings, JobState, OmittedSteps, get_next_step

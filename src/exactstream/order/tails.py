@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from exactstream.order.row_selection import select_rows
+from exactstream.order.packing.row_selection import select_rows
 from exactstream.order.splits import (
     Ranges,
     count_positions,

@@ -11,7 +11,7 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
-from exactstream.order.packing import Fragments
+from exactstream.order.packing.sequences import Fragments
 from exactstream.order.row_ranges import RowRanges, decode_ascending
 from exactstream.order.shuffle import IntArray
 from exactstream.order.state import JobState

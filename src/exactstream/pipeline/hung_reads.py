@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable
 
 from exactstream.errors import StorageError
 from exactstream.index import Index
-from exactstream.storage.posix import PosixStore
+from exactstream.storage.posix.store import PosixStore
 
 
 class HungReadCheck:

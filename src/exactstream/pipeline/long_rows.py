@@ -14,10 +14,10 @@ import numpy as np
 
 from exactstream.checkpoint import long_rows
 from exactstream.errors import ExactStreamError
+from exactstream.order.packing.token_rows import TokenArray, compute_token_checksum
 from exactstream.order.queues import TOKEN_CHECKSUM
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.steps import StepBoundary
-from exactstream.order.token_rows import TokenArray, compute_token_checksum
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.reading.memory import estimate_object_bytes
 from exactstream.reading.tasks import RowTask

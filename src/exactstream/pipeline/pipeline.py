@@ -27,7 +27,7 @@ from exactstream.order.events import (
     SummaryRequest,
     TransformNotice,
 )
-from exactstream.order.packing import PackedSequences
+from exactstream.order.packing.sequences import PackedSequences
 from exactstream.order.state import JobState
 from exactstream.order.steps import SOURCE_INDEX, Step, StepBoundary
 from exactstream.pipeline.peer_reader import PeerReader

@@ -21,6 +21,7 @@ from exactstream.order.events import (
     PhaseChange,
     PlannerEvent,
 )
+from exactstream.order.packing.token_rows import NO_TOKENS, TokenRows
 from exactstream.order.ragged import encode_runs
 from exactstream.order.shuffle import IntArray
 from exactstream.order.state import (
@@ -30,7 +31,6 @@ from exactstream.order.state import (
     list_accepted_errors,
     list_plain_sources,
 )
-from exactstream.order.token_rows import NO_TOKENS, TokenRows
 from exactstream.pipeline.confirmation_gate import ConfirmationGate, FailureGroup
 from exactstream.pipeline.scheduler import Scheduler, TaskResult
 from exactstream.pipeline.settings import PipelineSettings

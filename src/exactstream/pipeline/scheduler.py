@@ -24,7 +24,7 @@ from exactstream.pipeline.step_queue import REQUIRED_STEP_COUNT, ResumeBlocks
 from exactstream.reading.block_cache import EXTRACTED, OPEN
 from exactstream.reading.limits import PrefetchLimits
 from exactstream.reading.memory import compute_stored_limit
-from exactstream.reading.planner import RowPlan
+from exactstream.reading.read_planner import RowPlan
 from exactstream.reading.read_policy import (
     FIRST_STEP_COUNT,
     ReadDemand,

@@ -6,7 +6,7 @@ import numpy as np
 
 from exactstream.reading.depth import DepthController
 from exactstream.reading.memory import PLANNED_ROW_BYTES, divide_budget
-from exactstream.reading.planner import TOKEN_BYTES, RowPlan
+from exactstream.reading.read_planner import TOKEN_BYTES, RowPlan
 from exactstream.reading.read_policy import count_read_ahead_steps
 from exactstream.reading.row_store import OPEN_ROW_OVERHEAD_BYTES
 

@@ -9,7 +9,7 @@ from exactstream.order.ragged import EMPTY_INTEGERS, expand_ranges
 from exactstream.order.shuffle import IntArray
 from exactstream.reading.block_cache import OPEN, STORED
 from exactstream.reading.memory import MemoryLimits
-from exactstream.reading.planner import ENTRY_ID, EXCLUDED_ROW_INDEX, ROW_INDEX, RowPlan
+from exactstream.reading.read_planner import ENTRY_ID, EXCLUDED_ROW_INDEX, ROW_INDEX, RowPlan
 
 
 class RowTask(NamedTuple):

@@ -12,9 +12,9 @@ from exactstream.index import Index
 from exactstream.index.deletion.exclusions import ExclusionRequest
 from exactstream.index.deletion.tombstone_list import read_tombstones
 from exactstream.index.shuffled.tombstones import locate_file_rows
-from exactstream.order.best_fit_buffer import BestFitBuffer
+from exactstream.order.packing.best_fit_buffer import BestFitBuffer
+from exactstream.order.packing.row_selection import WINDOW_SIZE
 from exactstream.order.row_ranges import RowRanges
-from exactstream.order.row_selection import WINDOW_SIZE
 from exactstream.order.state import DROPPED_STAGE, NONDETERMINISM_MESSAGE, BadRow, JobState
 from exactstream.order.steps import Step
 from exactstream.replay.items import RankAssignment, ReplayedStep, StepItem, describe_step

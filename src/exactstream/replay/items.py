@@ -7,12 +7,12 @@ import msgspec
 import numpy as np
 
 from exactstream.assignment.steps import assign_step
-from exactstream.checkpoint.logged_steps import LoggedSteps
+from exactstream.checkpoint.step_log.logged_steps import LoggedSteps
 from exactstream.exchange.items import describe_items
 from exactstream.index import Index
 from exactstream.options import BalanceOptions, create_balance_settings
 from exactstream.order import step_rows
-from exactstream.order.packing import PackedSequence
+from exactstream.order.packing.sequences import PackedSequence
 from exactstream.order.shuffle import IntArray
 from exactstream.order.steps import Step
 

@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from exactstream.checkpoint.records import CheckpointEntry, Skip
-from exactstream.checkpoint.skips import LoggedRun
+from exactstream.checkpoint.skips.skipped_rows import LoggedRun
 from exactstream.errors import ConfigurationError
 from exactstream.index import Index
 from exactstream.options import PrefetchOptions
@@ -21,7 +21,7 @@ from exactstream.order.buffers import RowResults, SkippedRows
 from exactstream.order.events import PlannerEvent, ProbeRequest, SequencerEvent
 from exactstream.order.layout import LayoutCache
 from exactstream.order.live_weights import WeightChange, WeightQueue
-from exactstream.order.planner import Planner
+from exactstream.order.phase_planner import Planner
 from exactstream.order.queues import CURSOR
 from exactstream.order.resume import create_resumed_state
 from exactstream.order.row_ranges import RowRanges

@@ -9,16 +9,21 @@ from operator import attrgetter
 import msgspec
 
 from exactstream.checkpoint.bad_rows import iterate_segments
-from exactstream.checkpoint.branch_selection import BranchSelector
 from exactstream.checkpoint.exclusions import read_exclusions
 from exactstream.checkpoint.history import CheckpointHistory
-from exactstream.checkpoint.lineage_store import LineageStore
-from exactstream.checkpoint.listed_errors import find_listed_error_types
 from exactstream.checkpoint.log import read_records
-from exactstream.checkpoint.logged_steps import read_logged_steps
 from exactstream.checkpoint.manifest import read_manifest, read_settings_changes
 from exactstream.checkpoint.records import CheckpointEntry, Skip, find_fork_record
-from exactstream.checkpoint.skips import LoggedRun, RunOrder, SkipStore, list_saved_skips
+from exactstream.checkpoint.resume.listed_errors import find_listed_error_types
+from exactstream.checkpoint.skips.branch_selection import BranchSelector
+from exactstream.checkpoint.skips.skipped_rows import (
+    LoggedRun,
+    RunOrder,
+    SkipStore,
+    list_saved_skips,
+)
+from exactstream.checkpoint.step_log.lineage_store import LineageStore
+from exactstream.checkpoint.step_log.logged_steps import read_logged_steps
 from exactstream.checkpoint.weight_requests import read_recorded_changes
 from exactstream.errors import CheckpointError, ConfigurationError
 from exactstream.index import Index

@@ -9,7 +9,7 @@ from exactstream.batch import MicrobatchCollator
 from exactstream.errors import ConfigurationError
 from exactstream.options import BalanceOptions, create_balance_settings
 from exactstream.order.balance import MIN_UTILIZATION, compute_balance
-from exactstream.order.packing import PackedFragment, PackedSequence
+from exactstream.order.packing.sequences import PackedFragment, PackedSequence
 from exactstream.order.state import PackingSettings
 from exactstream.validation import check_type
 

@@ -26,7 +26,8 @@ from exactstream.options import (
 )
 from exactstream.order.batch_sizes import apply_world_size
 from exactstream.order.changes import check_weights
-from exactstream.order.payloads import convert_row
+from exactstream.order.packing.payloads import convert_row
+from exactstream.order.packing.token_rows import convert_token_ids
 from exactstream.order.state import (
     DEFAULT_SOURCE_NAME,
     WHOLE_SUBSET,
@@ -35,10 +36,9 @@ from exactstream.order.state import (
     PackingSettings,
     SourceSettings,
 )
-from exactstream.order.token_rows import convert_token_ids
-from exactstream.runtime.environment import detect_rank
-from exactstream.runtime.replaced_indexes import set_first_partition
-from exactstream.runtime.shared_roots import read_shared_roots
+from exactstream.runtime.launch.environment import detect_rank
+from exactstream.runtime.launch.replaced_indexes import set_first_partition
+from exactstream.runtime.launch.shared_roots import read_shared_roots
 from exactstream.storage import Location, Store
 from exactstream.threads import map_requests
 from exactstream.transform.caller import TransformCaller

@@ -8,10 +8,10 @@ from functools import cache, partial
 
 from msgspec.structs import replace
 
-from exactstream.checkpoint.corpora import CorpusFiles, FindTable, JobExclusions, RowIdOrigin
 from exactstream.checkpoint.encoding import compute_checksum
 from exactstream.checkpoint.exclusions import get_inactive_key
 from exactstream.checkpoint.names import get_file_table_name
+from exactstream.checkpoint.resume.corpora import CorpusFiles, FindTable, JobExclusions, RowIdOrigin
 from exactstream.errors import ConfigurationError, StorageError
 from exactstream.index import Index, describe_corpus_difference
 from exactstream.index.deletion.equal_files import check_equal_files
@@ -37,8 +37,8 @@ from exactstream.index.reading.token_header_check import check_token_headers
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.state import Exclusions, SourceSettings
 from exactstream.reading.pass_rows import read_pass_row_ids
-from exactstream.runtime.replaced_indexes import pin_source
-from exactstream.storage.posix import PosixStore
+from exactstream.runtime.launch.replaced_indexes import pin_source
+from exactstream.storage.posix.store import PosixStore
 
 MAX_UNLISTED_SOURCE_COUNT = 8  # Their reads are as fast as listings, and cheaper.
 

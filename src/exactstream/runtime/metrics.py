@@ -8,7 +8,7 @@ from exactstream.metrics import LoaderMetrics
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.pipeline.step_queue import PipelineStatus
 from exactstream.reading.statistics import sum_statistics
-from exactstream.runtime.run import Run
+from exactstream.runtime.static.run import Run
 from exactstream.transform.call_monitor import CallMonitor
 
 

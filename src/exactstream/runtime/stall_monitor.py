@@ -9,9 +9,9 @@ from typing import NamedTuple
 from exactstream.metrics import Stall, StallCause
 from exactstream.pipeline.step_queue import UNPUBLISHED_SECONDS
 from exactstream.runtime.activity_meter import read_thread_stack
-from exactstream.runtime.delivery import StepDelivery
 from exactstream.runtime.delivery_counters import DeliveryCounters
 from exactstream.runtime.lifecycle import RunLifecycle
+from exactstream.runtime.static.delivery import StepDelivery
 from exactstream.transform.call_monitor import CallMonitor
 
 # A worker is stalled once it has spent `_MIN_WAIT_SECONDS` of the last `_WINDOW_SECONDS` in next().

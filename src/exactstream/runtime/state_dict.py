@@ -7,7 +7,6 @@ from typing import Any
 import msgspec
 
 from exactstream.checkpoint.log import read_last_record
-from exactstream.checkpoint.logged_resume import RequestedStep
 from exactstream.checkpoint.records import (
     SAVED_MODEL_STEP_KEY,
     STATE_DICT_METADATA,
@@ -15,10 +14,11 @@ from exactstream.checkpoint.records import (
     create_missing_state_error,
     is_state_dict_metadata,
 )
+from exactstream.checkpoint.resume.logged_resume import RequestedStep
 from exactstream.checkpoint.run_log import NO_CHECKPOINT
 from exactstream.errors import CheckpointError, ConfigurationError, DataError
 from exactstream.runtime.resources import LoaderResources
-from exactstream.runtime.run import Run
+from exactstream.runtime.static.run import Run
 
 _STATE_VERSION = 1
 # With the run's number, it follows the ID in a state that preceded a required `load_state_dict`.

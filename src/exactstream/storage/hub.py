@@ -14,11 +14,11 @@ from urllib.parse import quote, urlsplit
 from obstore.exceptions import GenericError
 
 from exactstream.errors import ConfigurationError, StorageError
-from exactstream.storage import client_errors
 from exactstream.storage.base import ObjectVersion, StorageOptions
-from exactstream.storage.client import Backend
-from exactstream.storage.query_backend import QueryBackend
-from exactstream.storage.remote import RemoteStore
+from exactstream.storage.remote import client_errors
+from exactstream.storage.remote.client import Backend
+from exactstream.storage.remote.query_backend import QueryBackend
+from exactstream.storage.remote.store import RemoteStore
 from exactstream.storage.retry import Result, TransientError
 from exactstream.storage.urls import parse_url
 

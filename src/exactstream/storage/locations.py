@@ -8,7 +8,7 @@ import xxhash
 
 from exactstream.errors import ConfigurationError
 from exactstream.storage.base import Location, StorageOptions, Store
-from exactstream.storage.posix import PosixStore
+from exactstream.storage.posix.store import PosixStore
 
 # The variables that can change the server, account or directory to which a location refers.
 _LOCATION_VARIABLE = re.compile(r"(AWS|GOOGLE|AZURE|HF|EXACTSTREAM_STORAGE)_.*|.*_PROXY|HOME", re.I)
@@ -31,7 +31,7 @@ def open_store(location: Location, options: StorageOptions | None = None) -> Sto
         from exactstream.storage.hub import HubStore
 
         return HubStore(text, options)
-    from exactstream.storage.remote import RemoteStore
+    from exactstream.storage.remote.store import RemoteStore
 
     return RemoteStore(text, options)
 

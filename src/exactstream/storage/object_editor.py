@@ -13,7 +13,7 @@ from exactstream.storage.base import ObjectChangedError, Precondition, Store
 from exactstream.storage.temporary_file import open_temporary_file
 
 if TYPE_CHECKING:  # A worker that reads a local index does not import obstore.
-    from exactstream.storage.remote import RemoteStore
+    from exactstream.storage.remote.store import RemoteStore
 
 logger = logging.getLogger(__name__)
 
@@ -123,7 +123,7 @@ class ObjectEditor(ExitStack):
         return parts.start * self._part_bytes, min(parts.stop * self._part_bytes, self.size)
 
     def _upload_local_parts(self, precondition: Precondition) -> None:
-        from exactstream.storage.remnants import send_botocore_request
+        from exactstream.storage.unlisted_objects import send_botocore_request
 
         store = cast("RemoteStore", self._store)
         with _CLIENT_LOCK:

@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 import xxhash
 
-from exactstream.order.payloads import PayloadTokens
+from exactstream.order.packing.payloads import PayloadTokens
 from exactstream.transform.results import PickledResult
 
 _MAX_DEPTH = 12

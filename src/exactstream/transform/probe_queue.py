@@ -16,8 +16,8 @@ from exactstream.order.events import (
     ProbeReport,
     ProbeRequest,
 )
+from exactstream.order.packing.token_rows import convert_token_ids
 from exactstream.order.state import JobSettings, JobState, list_plain_sources
-from exactstream.order.token_rows import convert_token_ids
 from exactstream.reading.source_rows import SourceRow
 from exactstream.transform.digests import compute_value_digest
 from exactstream.transform.failure_classifier import FailureClassifier

@@ -10,9 +10,9 @@ from exactstream.formats.images import load_images
 from exactstream.formats.row_table import map_values
 from exactstream.index import Index
 from exactstream.order.events import ProbeReport, ProbeRequest, RowContent
-from exactstream.order.payloads import PayloadTokens
+from exactstream.order.packing.payloads import PayloadTokens
+from exactstream.order.packing.token_fields import TOKEN_FIELD
 from exactstream.order.state import RowOutcome
-from exactstream.order.token_fields import TOKEN_FIELD
 from exactstream.reading.source_rows import SourceRow, decode_content, encode_content, read_rows
 from exactstream.transform.caller import TransformResult
 from exactstream.transform.confirmation import is_self_contained, load_failed_rows

@@ -17,7 +17,7 @@ from torchtitan.experiments.torchft.config.job_config import FaultTolerance
 from torchtitan.experiments.torchft.optimizer import TorchFTOptim, TorchFTOptimizersContainer
 from torchtitan.experiments.torchft.trainer import FaultTolerantTrainer
 
-from exactstream.integrations.torchtitan_torchft import FaultTolerantLoader
+from exactstream.integrations.torchtitan.torchft import FaultTolerantLoader
 from tests.integrations.token_counts.launch import VOCABULARY_SIZE, PackedLaunch
 
 

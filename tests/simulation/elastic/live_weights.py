@@ -66,7 +66,7 @@ class WeightSimulation(ElasticSimulation):
     mixture_share = 1.0
     fault_injector_type = WeightFaultInjector
     constants = ElasticSimulation.constants | {
-        "exactstream.coordination.weight_changer.POLL_SECONDS": [0.01],
+        "exactstream.coordination.coordinator.weight_changer.POLL_SECONDS": [0.01],
     }
 
     def __init__(self, seed):

@@ -1,8 +1,8 @@
 """Takes the role of the owners' runtime for one ownership."""
 
 from exactstream.coordination.messages import ErrorDescription
+from exactstream.elastic.member.owned_steps import describe_owned_step
 from exactstream.elastic.messages import OwnerFailure
-from exactstream.elastic.owned_steps import describe_owned_step
 from exactstream.errors import TransformError
 from exactstream.order.events import ProbeReport, ProbeRequest, TransformNotice
 from exactstream.order.state import RowOutcome

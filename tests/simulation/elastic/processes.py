@@ -8,7 +8,8 @@ import msgspec
 
 from exactstream.checkpoint.history import append_rollback
 from exactstream.elastic.coordinator import GroupCoordinator
-from exactstream.elastic.member import MemberSession
+from exactstream.elastic.member.member import MemberSession
+from exactstream.elastic.member.owner_set import OwnerSet
 from exactstream.elastic.messages import (
     CoordinatorAddress,
     CoordinatorMessage,
@@ -21,7 +22,6 @@ from exactstream.elastic.messages import (
     Pong,
     WorkerMessage,
 )
-from exactstream.elastic.owner_set import OwnerSet
 from exactstream.errors import GroupError
 from tests.simulation.elastic.fetcher import SimulatedFetcher
 from tests.simulation.elastic.network import MachineProcess, RetryingStore, SimulatedLink

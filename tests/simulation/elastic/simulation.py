@@ -9,7 +9,7 @@ from greenlet import getcurrent
 from msgspec.structs import replace
 
 from exactstream.assignment.settings import BalanceSettings
-from exactstream.checkpoint import lineage_store
+from exactstream.checkpoint.step_log import lineage_store
 from exactstream.order.mixer import choose_column_stride
 from exactstream.order.state import BatchSizeTarget
 from tests.simulation.elastic.faults import ElasticFaultInjector
@@ -39,8 +39,8 @@ _CONSTANTS = {
 _SNAPSHOT_MODULES = (
     "step_log.log",
     "step_log.builder",
-    "checkpoint.lineage_store",
-    "checkpoint.lineages",
+    "checkpoint.step_log.lineage_store",
+    "checkpoint.step_log.lineages",
 )
 
 

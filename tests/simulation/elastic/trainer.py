@@ -7,7 +7,7 @@ from msgspec.structs import astuple, replace
 
 from exactstream.coordination.messages import CursorReport, DependencyResult
 from exactstream.coordination.stopping import StopParticipant
-from exactstream.elastic.member_group import JoinRequest
+from exactstream.elastic.member.group import JoinRequest
 from exactstream.elastic.messages import ModelPosition, Position
 from tests.simulation.monitor import check_condition, check_equal
 

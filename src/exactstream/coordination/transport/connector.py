@@ -12,8 +12,8 @@ from exactstream.coordination.transport.event_loop import SupervisedLoop
 from exactstream.coordination.transport.framing import SocketConnection
 from exactstream.coordination.transport.lookup import AddressLookup, Backoff, SharedAddressLookup
 from exactstream.coordination.transport.rendezvous import Rendezvous
-from exactstream.coordination.worker import WorkerSession
-from exactstream.coordination.worker_channel import NO_ANSWER_PROBLEM
+from exactstream.coordination.worker.channel import NO_ANSWER_PROBLEM
+from exactstream.coordination.worker.session import WorkerSession
 from exactstream.storage import Store
 from exactstream.threads import DaemonThreadPool
 

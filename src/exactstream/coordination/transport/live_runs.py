@@ -16,7 +16,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from exactstream.checkpoint.past_runs import find_status
+from exactstream.checkpoint.skips.past_runs import find_status
 from exactstream.checkpoint.status import RunStatus
 from exactstream.coordination.channel import Envelope, decode_frame, encode_frame
 from exactstream.coordination.messages import (

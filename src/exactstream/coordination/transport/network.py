@@ -13,7 +13,7 @@ from functools import partial
 from typing import TYPE_CHECKING, Any
 
 from exactstream.coordination.channel import Connection
-from exactstream.coordination.membership import REPLACEMENT_REMEDY
+from exactstream.coordination.coordinator.membership import REPLACEMENT_REMEDY
 from exactstream.coordination.messages import ErrorDescription, Leave, RunSettings
 from exactstream.coordination.transport.address import open_exchange_socket
 from exactstream.coordination.transport.connector import Connector
@@ -21,7 +21,7 @@ from exactstream.coordination.transport.event_loop import SupervisedLoop
 from exactstream.coordination.transport.failure_record import FailureRecord, start_writing_failure
 from exactstream.coordination.transport.framing import MAX_FRAME_BYTES, SocketConnection
 from exactstream.coordination.transport.rendezvous import Rendezvous
-from exactstream.coordination.worker import WorkerListener, WorkerSession
+from exactstream.coordination.worker.session import WorkerListener, WorkerSession
 from exactstream.errors import ConfigurationError, CoordinationError, LaunchError
 from exactstream.ipc.broken_pipes import block_pipe_signal
 from exactstream.ipc.child_process import ChildProcess

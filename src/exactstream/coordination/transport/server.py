@@ -11,8 +11,8 @@ from typing import Any
 
 from exactstream.checkpoint.run_log import RunLog
 from exactstream.coordination.channel import Connection, get_idle_timeout_seconds
-from exactstream.coordination.coordinator import Coordinator
-from exactstream.coordination.membership import Member
+from exactstream.coordination.coordinator.coordinator import Coordinator
+from exactstream.coordination.coordinator.membership import Member
 from exactstream.coordination.messages import RunSettings
 from exactstream.coordination.transport.address import get_backlog, reserve_worker_descriptors
 from exactstream.coordination.transport.clock import RunningClock

@@ -1,16 +1,16 @@
 """The coordinator's connections and joins. `Leadership` runs the groups that it leads."""
 
 from exactstream.checkpoint.status import RunStatus
-from exactstream.coordination.build_alignment import align_builds
-from exactstream.coordination.log_writer import SubmitTask
-from exactstream.coordination.membership import describe_difference
+from exactstream.coordination.coordinator.build_alignment import align_builds
+from exactstream.coordination.coordinator.log_writer import SubmitTask
+from exactstream.coordination.coordinator.membership import describe_difference
 from exactstream.coordination.messages import Liveness, RunSettings, SettingsRequest
 from exactstream.elastic.coordinator.leadership import Leadership
 from exactstream.elastic.coordinator.relays import RelayTable
 from exactstream.elastic.coordinator.workers import JoinTable, Worker, broadcast_message
 from exactstream.elastic.group_log import GroupLog
 from exactstream.elastic.links import Link
-from exactstream.elastic.member_links import FALLBACK_PRIORITY
+from exactstream.elastic.member.links import FALLBACK_PRIORITY
 from exactstream.elastic.messages import (
     CoordinatorAddress,
     Coordinators,

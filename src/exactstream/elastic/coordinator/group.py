@@ -7,6 +7,8 @@ from typing import Any
 from msgspec.structs import replace
 
 from exactstream.checkpoint.status import RunStatus
+from exactstream.coordination.coordinator.quorum import create_refusal
+from exactstream.coordination.coordinator.timeline import TimelineRecorder
 from exactstream.coordination.messages import (
     CheckpointOutcome,
     CursorReport,
@@ -15,9 +17,7 @@ from exactstream.coordination.messages import (
     RunSettings,
     StopProposal,
 )
-from exactstream.coordination.quorum import create_refusal
 from exactstream.coordination.stopping import StopCollector
-from exactstream.coordination.timeline import TimelineRecorder
 from exactstream.elastic.checkpoints import DISCONNECT_REASON, END_REASON, GroupCheckpoints
 from exactstream.elastic.coordinator.plan_stream import PlanStream
 from exactstream.elastic.coordinator.plans import StepPlanner

@@ -3,7 +3,7 @@
 from bisect import bisect_left
 from concurrent.futures import Future
 
-from exactstream.checkpoint.resumption import ResumePoint
+from exactstream.checkpoint.resume.resumption import ResumePoint
 from exactstream.elastic.coordinator.log_replica import LogReplica
 from exactstream.elastic.coordinator.workers import PendingGroup, fail_join
 from exactstream.elastic.group_log import GroupLog, GroupRecord, create_position_error

@@ -10,9 +10,11 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from exactstream.checkpoint.resumption import ResumePoint
+from exactstream.checkpoint.resume.resumption import ResumePoint
 from exactstream.checkpoint.status import STATUS_SECONDS, RunStatus, write_run_status
-from exactstream.coordination.log_writer import SubmitTask
+from exactstream.coordination.coordinator.log_writer import SubmitTask
+from exactstream.coordination.coordinator.quorum import create_refusal
+from exactstream.coordination.coordinator.weight_changer import WeightChanger
 from exactstream.coordination.messages import (
     CursorReport,
     DependencyResult,
@@ -20,8 +22,6 @@ from exactstream.coordination.messages import (
     Liveness,
     RunSettings,
 )
-from exactstream.coordination.quorum import create_refusal
-from exactstream.coordination.weight_changer import WeightChanger
 from exactstream.elastic.checkpoints import END_REASON, GroupCheckpoints
 from exactstream.elastic.coordinator.group import Group
 from exactstream.elastic.coordinator.group_start import GroupStarter, refuse_other_settings

@@ -6,8 +6,8 @@ from concurrent.futures import Future
 from functools import partial
 from typing import Any
 
-from exactstream.checkpoint.lineage_store import LineageStore
-from exactstream.coordination.log_writer import SubmitTask
+from exactstream.checkpoint.step_log.lineage_store import LineageStore
+from exactstream.coordination.coordinator.log_writer import SubmitTask
 from exactstream.errors import StorageError
 from exactstream.step_log.log import StepLog
 from exactstream.step_log.segments import Segment

@@ -9,7 +9,7 @@ from exactstream.elastic.coordinator.ownerships import OpenMinimum, Ownership, O
 from exactstream.elastic.messages import PhaseProgress, Position
 from exactstream.errors import TransformError
 from exactstream.order.events import PlannerEvent, Progress, SummaryReport, SummaryRequest
-from exactstream.order.planner import Planner
+from exactstream.order.phase_planner import Planner
 from exactstream.order.state import NONDETERMINISM_MESSAGE, JobSettings
 from exactstream.order.transitions import Transition
 from exactstream.step_log.log import StepLog

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable
 from exactstream.elastic.coordinator.plans import PlannedStep, StepPlanner
 from exactstream.elastic.coordinator.production import Production
 from exactstream.elastic.coordinator.steps import StepCutter, StepExtent
-from exactstream.elastic.member_plans import REFILL_DIVISOR
+from exactstream.elastic.member.plans import REFILL_DIVISOR
 from exactstream.elastic.messages import Consumption, MemberPlans, Position, Window
 from exactstream.order.state import JobSettings
 

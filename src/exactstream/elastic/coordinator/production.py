@@ -6,8 +6,8 @@ from operator import attrgetter
 import numpy as np
 from msgspec.structs import replace
 
-from exactstream.checkpoint.resumption import ResumePoint
-from exactstream.coordination.weight_changer import create_weight_queue
+from exactstream.checkpoint.resume.resumption import ResumePoint
+from exactstream.coordination.coordinator.weight_changer import create_weight_queue
 from exactstream.elastic.audit import GroupAuditor
 from exactstream.elastic.checkpoints import NextBlockTable
 from exactstream.elastic.coordinator.dealer import Dealer
@@ -31,7 +31,7 @@ from exactstream.elastic.messages import (
 from exactstream.errors import TooManyBadRowsError, TransformError
 from exactstream.exchange.messages import PeerAddress
 from exactstream.order.events import AuditorEvent, Progress, SlotReport
-from exactstream.order.planner import check_bad_row_count
+from exactstream.order.phase_planner import check_bad_row_count
 from exactstream.order.state import JobSettings, JobState
 from exactstream.step_log.builder import SegmentBuilder
 from exactstream.step_log.reports import select_phase_change

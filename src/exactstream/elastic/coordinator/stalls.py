@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterable, Mapping
 from dataclasses import replace
 
-from exactstream.coordination.stalls import StallLog
+from exactstream.coordination.coordinator.stalls import StallLog
 from exactstream.elastic.coordinator.workers import Worker
 from exactstream.metrics import SERVER_RANK, Stall
 

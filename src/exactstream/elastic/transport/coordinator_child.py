@@ -13,9 +13,9 @@ from typing import Any, cast
 
 from exactstream.checkpoint.run_log import ResumePoint
 from exactstream.coordination.channel import Envelope, decode_frame, encode_frame
-from exactstream.coordination.liveness import LocationCheck
+from exactstream.coordination.coordinator.liveness import LocationCheck
+from exactstream.coordination.coordinator.log_writer import SubmitTask
 from exactstream.coordination.location_markers import LocationMarkers
-from exactstream.coordination.log_writer import SubmitTask
 from exactstream.coordination.messages import (
     LivenessReply,
     LivenessRequest,

@@ -1,1 +1,1 @@
-"""The tasks and phases of a build, which `exactstream.index.build` starts."""
+"""The tasks and phases of a build, which `exactstream.index.building.build` starts."""

@@ -16,9 +16,9 @@ from exactstream.formats.base import NO_TABLE_ENTRY, ShardListing, TableEntry
 from exactstream.formats.registry import find_format_by_extension
 from exactstream.index.file_table import IndexedFile, ScanOptions
 from exactstream.index.selection import IgnoredFile, SelectionRequest, select_files
-from exactstream.index.selection.companions import look_up_companions
+from exactstream.index.selection.metadata_files import look_up_companions
 from exactstream.storage import ObjectChangedError, ObjectVersion, Store, open_object
-from exactstream.storage.mounts import Mount
+from exactstream.storage.posix.mounts import Mount
 from exactstream.storage.urls import remove_revision
 from exactstream.threads import map_requests
 

@@ -33,7 +33,7 @@ from exactstream.index.shuffled.tombstones import (
 )
 from exactstream.order.row_ranges import RowRanges
 from exactstream.storage import Location, StorageOptions, Store, open_store
-from exactstream.storage.remnants import clean_remnants
+from exactstream.storage.unlisted_objects import clean_remnants
 from exactstream.threads import map_requests
 
 _CONCURRENT_OBJECT_COUNT = 4  # Of those that are whole in a temporary file.

@@ -23,7 +23,7 @@ from exactstream.formats.base import (
 )
 from exactstream.index.pages import SHORT_CHECKSUM_MASK
 from exactstream.storage import ObjectChangedError, Store
-from exactstream.storage.posix import SequentialReader
+from exactstream.storage.posix.store import SequentialReader
 from exactstream.threads import map_requests
 
 _READ_ATTEMPT_COUNT = 2

@@ -13,7 +13,7 @@ from exactstream.formats.registry import find_format_by_extension
 from exactstream.index.selection.globs import group_paths
 from exactstream.index.selection.manifests import ManifestResults, read_manifests
 from exactstream.storage import StorageOptions, Store, open_store
-from exactstream.storage.location_config import select_location_options
+from exactstream.storage.remote.location_config import select_location_options
 from exactstream.storage.urls import parse_url
 
 _ENERGON_DIRECTORY = ".nv-meta"  # Its shards can be in any subdirectory.

@@ -23,7 +23,8 @@ from exactstream.formats.registry import (
 )
 from exactstream.formats.token_options import TokenFileOptions
 from exactstream.index.layout import INDEX_OBJECT_PATH
-from exactstream.index.selection import companions, globs
+from exactstream.index.selection import globs
+from exactstream.index.selection import metadata_files as companions
 from exactstream.index.selection.commands import format_index_command
 from exactstream.index.selection.conflicts import Conflict, find_conflicts
 from exactstream.index.selection.first_rows import FirstRowReader

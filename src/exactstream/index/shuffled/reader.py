@@ -46,7 +46,7 @@ from exactstream.index.shuffled.blocks import (
 from exactstream.index.shuffled.row_map import ShuffledRowMap
 from exactstream.order.shuffle import compute_offsets
 from exactstream.storage import ObjectChangedError, Store
-from exactstream.storage.posix import SequentialReader
+from exactstream.storage.posix.store import SequentialReader
 
 _READ_ATTEMPT_COUNT = 2
 

@@ -1,0 +1,1 @@
+"""Reads and checks the checkpoint from which a run starts."""

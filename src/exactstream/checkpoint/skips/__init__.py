@@ -1,0 +1,1 @@
+"""Finds and stores the rows of the steps that a rollback skips."""

@@ -1,0 +1,1 @@
+"""Stores and reads the step log in a checkpoint location."""

@@ -1,0 +1,504 @@
+"""Intercepts how Lightning selects, writes and deletes checkpoints, for which it has no hooks."""
+
+import os
+import re
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from fsspec.core import url_to_fs  # type: ignore[import-untyped]
+from lightning.fabric.utilities.cloud_io import _is_local_file_protocol
+from lightning.pytorch import Trainer
+from lightning.pytorch.callbacks import ModelCheckpoint, OnExceptionCheckpoint
+from lightning.pytorch.plugins import AsyncCheckpointIO, TorchCheckpointIO
+from lightning.pytorch.strategies import (
+    DeepSpeedStrategy,
+    FSDPStrategy,
+    ModelParallelStrategy,
+    Strategy,
+)
+
+from exactstream.checkpoint.history import read_retained
+from exactstream.checkpoint.log import read_last_record
+from exactstream.checkpoint.records import Checkpoint
+from exactstream.checkpoint.resume.rollback_guard import check_rollback_holds
+from exactstream.errors import CheckpointError, redact_locations, redact_secrets
+from exactstream.integrations.trainers.attributes import override_attribute
+from exactstream.integrations.trainers.model_directory import (
+    ModelDirectory,
+    fence_directories,
+    restore_replaced_models,
+)
+from exactstream.integrations.trainers.model_files import sync_entry, sync_tree
+from exactstream.integrations.trainers.model_objects import (
+    BACKUP_DIRECTORY,
+    ModelObject,
+    discard_versions,
+    is_object_url,
+    list_files,
+    read_backup_id,
+    read_pickle,
+)
+from exactstream.integrations.trainers.saved_models import check_fence, record_saved_model
+from exactstream.integrations.trainers.trainer_state import (
+    get_checkpoint_store,
+    mark_model_saved,
+    run_in_first_process,
+)
+from exactstream.loader import Loader
+from exactstream.storage import open_store
+
+# The file that completes the directory of a sharded strategy, by its `save_checkpoint` method.
+_COMPLETION_FILE_NAMES: dict[object, str] = {
+    DeepSpeedStrategy.save_checkpoint: "latest",
+    FSDPStrategy.save_checkpoint: "meta.pt",
+    ModelParallelStrategy.save_checkpoint: "meta.pt",
+}
+
+
+class ResumeRequest:
+    """Observes the arguments of the `Trainer.fit` call that is about to select its checkpoint.
+
+    Attributes:
+        is_explicit: Whether the user has named the file.
+        path: The argument `ckpt_path`.
+        asks_for_last: Whether `ckpt_path` is "last".
+        weights_only: The argument of that name.
+        is_data_setup_early: Whether Lightning is iterating the data before its fit loop, as for
+            `estimated_stepping_batches`. The loop and the optimizers are not restored yet.
+        is_setting_up: Whether `fit` is running its setup hooks and tuners, which precede the
+            restore of `global_step`.
+        is_outside_loop: Whether `fit` is running, but neither its own fit loop nor a tuner's.
+        restart_loop: Called once between the fit loop's data setup and its start.
+    """
+
+    def __init__(self, trainer: Trainer) -> None:
+        self.is_explicit, self.asks_for_last = True, False
+        self.path: Any = None
+        self.weights_only: bool | None = None
+        self.is_data_setup_early = self.is_setting_up = self.is_outside_loop = False
+        self.restart_loop: Callable[[], None] | None = None
+        connector = trainer._checkpoint_connector
+        select_path, run_trainer, overrides = connector._select_ckpt_path, trainer._run, ExitStack()
+
+        def observe_selection(function: Any, path: Any, **kwargs: Any) -> Any:
+            self.is_explicit = connector._user_managed or path not in (None, "last", "hpc")
+            self.path, self.asks_for_last = path, path == "last"
+            directories = _list_directories(trainer) if self.asks_for_last else []
+            for directory in filter(None, map(_get_local_path, directories)):
+                restore_replaced_models(directory)
+            if path and self.is_explicit and (local_path := _get_local_path(path)):
+                restore_replaced_models(local_path.parent)
+            remote_path = self.asks_for_last and _find_remote_last_file(trainer)
+            return select_path(function, remote_path or path, **kwargs)
+
+        def restore_whole_model(restore: Any, path: Any = None, *args: Any, **kwargs: Any) -> None:
+            # Until the process group exists, another process can still be restoring the model.
+            is_sharded = type(trainer.strategy).save_checkpoint in _COMPLETION_FILE_NAMES
+            if (
+                self.asks_for_last
+                and is_sharded
+                and run_in_first_process(lambda: path and _is_partial_model(trainer, path))
+            ):
+                path = None  # The data module then loads the recorded model.
+            restore(path, *args, **kwargs)
+
+        def observe_run(*args: Any, **kwargs: Any) -> Any:
+            overrides.close()
+            self.weights_only = kwargs.get("weights_only")
+            name = "_restore_modules_and_callbacks"
+            restore = partial(restore_whole_model, getattr(connector, name))
+            with self._observe_data_setup(trainer), override_attribute(connector, name, restore):
+                return run_trainer(*args, **kwargs)
+
+        overrides.enter_context(
+            override_attribute(connector, "_select_ckpt_path", observe_selection)
+        )
+        overrides.enter_context(override_attribute(trainer, "_run", observe_run))
+
+    @contextmanager
+    def _observe_data_setup(self, trainer: Trainer) -> Iterator[None]:
+        loop, run_stage = trainer.fit_loop, trainer._run_stage
+        set_up_data, run_loop = loop.setup_data, loop.run
+
+        def set_up_data_early() -> None:
+            with override_attribute(self, "is_data_setup_early", True):
+                set_up_data()
+
+        def run_with_new_iterator() -> None:
+            loop._combined_loader = None
+            with (
+                override_attribute(loop, "setup_data", set_up_data),
+                override_attribute(self, "is_outside_loop", False),
+            ):
+                set_up_data()  # This opens the loader, which can restore another checkpoint.
+                restart_loop, self.restart_loop = self.restart_loop, None
+                if restart_loop:
+                    restart_loop()
+                run_loop()
+            if self.is_setting_up:  # A tuner that reaches the loader's end must not stop `fit`.
+                trainer.should_stop = False
+
+        def run_after_setup() -> Any:
+            self.is_setting_up = False
+            return run_stage()
+
+        with (
+            override_attribute(self, "is_setting_up", True),
+            override_attribute(self, "is_outside_loop", True),
+            override_attribute(trainer, "_run_stage", run_after_setup),
+            override_attribute(loop, "setup_data", set_up_data_early),
+            override_attribute(loop, "run", run_with_new_iterator),
+        ):
+            yield
+
+
+class CheckpointWriter:
+    """Applies the rules of `trainer_state` to the saves and deletions of one run."""
+
+    def __init__(self, trainer: Trainer, loader: Loader, state_key: str) -> None:
+        self._trainer = trainer
+        self._loader = loader
+        self._state_key = state_key
+        self._directories: dict[Path, ModelDirectory] = {}
+        self._resumable_paths: set[str] = set()  # Being written, and selected by a restart.
+        plugin: Any = trainer.strategy.checkpoint_io
+        self._async_plugin = plugin if isinstance(plugin, AsyncCheckpointIO) else None
+        self._plugin = plugin.checkpoint_io if self._async_plugin else plugin
+        # Another plugin may write elsewhere, or store the path.
+        self._is_standard = type(self._plugin).save_checkpoint is TorchCheckpointIO.save_checkpoint
+        self._callback_urls = [
+            url.rstrip("/") for url in _list_directories(trainer) if is_object_url(url)
+        ]
+        self._recorded_url = str(trainer.ckpt_path)  # The model whose backup a restart needs.
+        for directory in filter(None, map(_get_local_path, _list_directories(trainer))):
+            self._open_directory(directory)
+
+    def check_loaded_model(self) -> None:
+        """Raise if the model may mix the objects of two saves. Process 0 calls this."""
+        url, checkpoint = self._recorded_url, self._loader.resumed_checkpoint
+        is_custom = not (self._is_standard and self._is_single_object(url))
+        if checkpoint and is_custom and self._find_callback_url(url):
+            self._open_object(url).check_unchanged(checkpoint.checkpoint_id)
+
+    @contextmanager
+    def intercept_calls(self) -> Iterator[None]:
+        strategy = self._trainer.strategy
+        with ExitStack() as overrides:
+            for target, name, wrapper in (
+                (
+                    self._plugin if self._async_plugin else strategy,
+                    "save_checkpoint",
+                    self._write_model,
+                ),
+                (strategy, "save_checkpoint", self._start_save),
+                (strategy, "remove_checkpoint", self._remove_checkpoint),
+            ):
+                wrapped = partial(wrapper, getattr(target, name))
+                overrides.enter_context(override_attribute(target, name, wrapped))
+            overrides.callback(self._wait_for_writes)  # They need the loader's store.
+            yield
+
+    def _start_save(
+        self, save: Callable[..., None], checkpoint: Any, filepath: Any, **kwargs: Any
+    ) -> None:
+        if "optimizer_states" in checkpoint and _is_selected_by_restart(self._trainer, filepath):
+            self._resumable_paths.add(str(filepath))
+        else:
+            self._resumable_paths.discard(str(filepath))
+        save(checkpoint, filepath, **kwargs)
+
+    def _write_model(
+        self, save: Callable[..., None], checkpoint: Any, path: Any, **kwargs: Any
+    ) -> None:
+        if not (saved := checkpoint.get(self._state_key)):
+            return save(checkpoint, path, **kwargs)
+        state, is_first_process = saved["loader"], self._trainer.is_global_zero
+        local_path = _get_local_path(path)
+
+        def write_checkpoint(destination: Any) -> None:
+            save(checkpoint, destination, **kwargs)
+            _commit_deepspeed_save(self._trainer)
+            if not self._async_plugin:  # With a sharded strategy, every process writes.
+                self._trainer.strategy.barrier()
+
+        if local_path and self._is_standard:
+            directory = self._open_directory(local_path.parent)
+            staging_directory = directory.get_staging_directory(state)
+            write_checkpoint(str(staging_directory / local_path.name))
+            if is_first_process:
+                directory.publish_entries(staging_directory, local_path.name)
+            if not self._async_plugin:
+                self._trainer.strategy.barrier()
+                if not is_first_process and self._trainer.local_rank == 0:
+                    directory.publish_node_entry(staging_directory, local_path.name)
+        elif self._is_standard and self._is_single_object(path):
+            if not is_first_process:  # Every process must reach the same number of barriers.
+                return write_checkpoint(path)
+            self._check_fence()
+            model = self._open_object(path)
+            if str(path) in self._resumable_paths:
+                save(checkpoint, backup_url := model.create_backup_url(), **kwargs)
+                try:
+                    self._confirm_file(backup_url, state["checkpoint_id"])
+                    model.publish_backup(backup_url)
+                except Exception:
+                    self._check_fence()  # A successor deletes this run's backups.
+                    raise
+                mark_model_saved(self._loader, state, path)
+                self._delete_other_backups(path, backup_url)
+            else:
+                with model.guard_change():
+                    save(checkpoint, path, **kwargs)
+                self._confirm_file(path, state["checkpoint_id"])
+            if not self._async_plugin:
+                self._trainer.strategy.barrier()
+            return None
+        elif self._find_callback_url(path):  # The callback shows that fsspec has access.
+            self._write_custom_model(write_checkpoint, path, state)
+            return None
+        else:
+            self._check_fence()
+            write_checkpoint(path)
+            if is_first_process:
+                self._confirm_file(path, state["checkpoint_id"])
+        if is_first_process and str(path) in self._resumable_paths:
+            mark_model_saved(self._loader, state, path)
+        return None
+
+    def _write_custom_model(self, write: Callable[[Any], None], url: Any, state: Any) -> None:
+        """Another plugin or strategy gets the URL that it expects, and the backup is a copy."""
+        is_first_process = self._trainer.is_global_zero
+        with self._open_object(url).guard_change() if is_first_process else nullcontext():
+            if not self._async_plugin:
+                self._trainer.strategy.barrier()
+            write(url)
+        if is_first_process:
+            self._confirm_file(url, state["checkpoint_id"])
+        if is_first_process and str(url) in self._resumable_paths:
+            backup_url = self._open_object(url).create_backup(state["checkpoint_id"])
+            mark_model_saved(self._loader, state, url)
+            if backup_url:
+                self._delete_other_backups(url, backup_url)
+
+    def _delete_other_backups(self, url: Any, kept_url: str) -> None:
+        previous_url, self._recorded_url = self._recorded_url, str(url)
+        self._open_object(url).delete_other_backups(kept_url)
+        directory = self._get_backup_parent(previous_url)
+        if is_object_url(previous_url) and directory != self._get_backup_parent(url):
+            with suppress(PermissionError):  # The job may have started from another job's model.
+                self._open_object(previous_url).delete_other_backups(kept_url)
+
+    def _open_object(self, url: Any) -> ModelObject:
+        return ModelObject(str(url), self._get_backup_parent(url), self._loader)
+
+    def _get_backup_parent(self, url: Any) -> str:
+        """A metric such as `train/loss` in `filename` gives each model its own directory."""
+        return self._find_callback_url(url) or str(url).rpartition("/")[0]
+
+    def _find_callback_url(self, url: Any) -> str | None:
+        directories = (d for d in self._callback_urls if str(url).startswith(f"{d}/"))
+        return max(directories, default=None)
+
+    def _confirm_file(self, path: Any, checkpoint_id: str) -> None:
+        if (local_path := _get_local_path(path)) and local_path.exists():
+            sync_tree(local_path)
+            sync_entry(local_path)
+        elif self._is_standard and checkpoint_id.encode() not in read_pickle(path):
+            raise CheckpointError(
+                f"Lightning has not written {redact_secrets(str(path))}. Check the permissions, "
+                "because it ignores a PermissionError. Its FSDP, model-parallel and DeepSpeed "
+                "strategies need a path instead of a URL"
+            )
+
+    def _remove_checkpoint(self, remove: Callable[[Any], None], filepath: Any) -> None:
+        self._wait_for_writes()  # The file's replacement must exist first.
+        if self._async_plugin and self._async_plugin._error:
+            raise self._async_plugin._error
+        is_standard = type(self._plugin).remove_checkpoint is TorchCheckpointIO.remove_checkpoint
+        is_single_object = is_standard and self._is_single_object(filepath)
+        if self._trainer.is_global_zero and (is_single_object or self._find_callback_url(filepath)):
+            with self._open_object(filepath).guard_change():
+                remove(filepath)
+        elif not (is_standard and (path := _get_local_path(filepath))):
+            self._check_fence()
+            remove(filepath)
+        elif self._trainer.is_global_zero and os.path.lexists(path):
+            self._open_directory(path.parent).delete_entries(path.name)
+
+    def _is_single_object(self, path: Any) -> bool:
+        """A strategy that overrides `save_checkpoint` may write a directory of shards."""
+        save = type(self._trainer.strategy).save_checkpoint
+        return is_object_url(path) and save is Strategy.save_checkpoint
+
+    def _wait_for_writes(self) -> None:
+        if self._async_plugin and (executor := self._async_plugin._executor):
+            executor.submit(lambda: None).result()
+
+    def _check_fence(self) -> None:
+        if self._trainer.is_global_zero:
+            check_fence(get_checkpoint_store(self._loader), self._loader.run_number)
+
+    def _open_directory(self, path: Path) -> ModelDirectory:
+        if path not in self._directories:
+            self._directories[path] = ModelDirectory(path, self._loader)
+            if self._trainer.local_rank == 0:
+                self._directories[path].fence_earlier_runs()
+        return self._directories[path]
+
+
+class FinalSaveRecorder:
+    """Replaces `Strategy.save_checkpoint` once `fit` has ended and closed its loader."""
+
+    def __init__(self, trainer: Trainer, loader: Loader, state_key: str, state: Any) -> None:
+        self._trainer, self._state_key, self._state = trainer, state_key, state
+        self._location = get_checkpoint_store(loader).location
+        self._storage_options = loader._resources.options.storage
+        self._run_number = loader.run_number
+        save: Any = trainer.strategy.save_checkpoint
+        self._save: Any = save._save if isinstance(save, FinalSaveRecorder) else save
+
+    def __call__(self, checkpoint: Any, filepath: Any, *args: Any, **kwargs: Any) -> None:
+        trainer, saved = self._trainer, checkpoint.get(self._state_key) or {}
+        is_resumable = "optimizer_states" in checkpoint and saved.get("loader") == self._state
+        self._save(checkpoint, filepath, *args, **kwargs)
+        _commit_deepspeed_save(trainer)
+        if not is_resumable or trainer.training or not trainer.is_global_zero:
+            return
+        plugin: Any = trainer.strategy.checkpoint_io
+        if isinstance(plugin, AsyncCheckpointIO):
+            plugin.teardown()  # Waits for the write, and raises its error.
+            plugin = plugin.checkpoint_io
+        for directory in filter(is_object_url, _list_directories(trainer)):
+            if str(filepath).startswith(f"{directory.rstrip('/')}/"):
+                discard_versions(str(filepath), directory.rstrip("/"))
+        checkpoint_id, local_path = self._state["checkpoint_id"], _get_local_path(filepath)
+        is_standard = type(plugin).save_checkpoint is TorchCheckpointIO.save_checkpoint
+        if not _is_selected_by_restart(trainer, filepath):
+            return
+        if is_standard and checkpoint_id.encode() not in read_pickle(filepath):
+            return
+        if local_path and local_path.exists():  # Another plugin may write elsewhere.
+            sync_tree(local_path)
+            sync_entry(local_path)
+        with closing(open_store(self._location, self._storage_options)) as store:
+            if read_last_record(store):  # Unless the user has deleted the finished job.
+                path = redact_locations(str(filepath))
+                record_saved_model(store, self._run_number, checkpoint_id, path)
+
+
+def fence_earlier_runs(trainer: Trainer, loader: Loader) -> None:
+    """Restore a rollback's target that a killed run has replaced. Every process calls this."""
+    if trainer.local_rank == 0 and loader._resources.saves_checkpoints:
+        directories = {*map(_get_local_path, _list_directories(trainer))}
+        if trainer.ckpt_path and (path := _get_local_path(trainer.ckpt_path)):
+            directories.add(path.parent)
+        fence_directories(filter(None, directories), loader)
+    trainer.strategy.barrier()
+
+
+def find_checkpoint_file(
+    trainer: Trainer, checkpoint_ids: Sequence[str], recorded_path: str | None
+) -> str | None:
+    """Return the file that holds the first of these loader checkpoints that any file holds."""
+    paths = [path for directory in _list_directories(trainer) for path in _list_files(directory)]
+    found: dict[str, str] = {}
+    directories = {*_list_directories(trainer), (recorded_path or "").rpartition("/")[0]}
+    backup_urls = [
+        url
+        for directory in sorted(filter(is_object_url, directories))
+        for url in list_files(f"{directory.rstrip('/')}/{BACKUP_DIRECTORY}", ".ckpt")
+    ]
+    for path in filter(None, [*paths, recorded_path, *backup_urls]):
+        data = b"" if _is_partial_model(trainer, path) else read_pickle(path)
+        for checkpoint_id in checkpoint_ids:
+            if checkpoint_id.encode() in data and b"lr_schedulers" in data:  # Not only weights.
+                found.setdefault(checkpoint_id, path)
+        if not data and path in backup_urls and (backup_id := read_backup_id(path)):
+            found.setdefault(backup_id, path)
+    return next((found[key] for key in checkpoint_ids if key in found), None)
+
+
+def find_named_checkpoint(loader: Loader, path: Any) -> Checkpoint | None:
+    """Return the loader checkpoint of the model at `path`, if it is readable and may be loaded."""
+    with suppress(Exception):  # Only a plugin may be able to read it. The resume reports errors.
+        store = get_checkpoint_store(loader)
+        if path and (data := read_pickle(path)) and (last := read_last_record(store)):
+            for entry in read_retained(store, last).list_retained():
+                if entry.checkpoint_id.encode() in data:
+                    check_rollback_holds(store, last, entry)
+                    return entry.to_checkpoint()
+    return None
+
+
+def _commit_deepspeed_save(trainer: Trainer) -> None:
+    """Wait for the `decoupled` writer, as DeepSpeed's next step would. Every process calls this."""
+    engine: Any = getattr(trainer.strategy, "deepspeed_engine", None)
+    commit = getattr(engine, "_commit_decoupled_checkpoint", None)
+    if commit and engine.checkpoint_engine.is_decoupled():
+        commit()
+
+
+def _is_partial_model(trainer: Trainer, path: Any) -> bool:
+    """A kill can leave one on a mount that cannot rename directories."""
+    name = _COMPLETION_FILE_NAMES.get(type(trainer.strategy).save_checkpoint)
+    if name is None or (directory := _get_local_path(path)) is None or not directory.is_dir():
+        return False
+    return directory / name not in directory.iterdir()
+
+
+def _is_selected_by_restart(trainer: Trainer, path: Any) -> bool:
+    """Return whether the file that is being saved is one from which the job is meant to resume."""
+    path, callbacks = str(path), _list_callbacks(trainer)
+    others = (c for c in trainer.checkpoint_callbacks if isinstance(c, OnExceptionCheckpoint))
+    if any(callback.ckpt_path == path for callback in others):
+        return True
+    last_paths = {c.last_model_path for c in callbacks if c.save_last}
+    for callback in callbacks:
+        if callback.save_last == "link":
+            last_paths |= {callback.best_model_path, *callback.best_k_models}
+    periodic_paths = {c.best_model_path for c in callbacks if c.monitor is None}
+    # Other saves count until one of these callbacks has a file, or a restart would be at step 0.
+    return path in (last_paths - {""} or periodic_paths - {""} or {path})
+
+
+def _find_remote_last_file(trainer: Trainer) -> str | None:
+    """Lightning removes the protocol from these URLs, and so never finds them."""
+    paths = [
+        path
+        for callback in _list_callbacks(trainer)
+        if not _is_local_file_protocol(directory := _get_directory(trainer, callback))
+        for path in _list_files(directory)
+        if re.match(callback.CHECKPOINT_NAME_LAST, path.rpartition("/")[2])
+    ]
+    return max(paths, key=_get_modification_time, default=None)
+
+
+def _get_modification_time(url: str) -> Any:
+    """A prefix has none of its own."""
+    file_system, path = url_to_fs(url)
+    return max(map(file_system.modified, file_system.find(path) or [path]))
+
+
+def _list_callbacks(trainer: Trainer) -> list[ModelCheckpoint]:
+    callbacks = (c for c in trainer.checkpoint_callbacks if isinstance(c, ModelCheckpoint))
+    return [callback for callback in callbacks if not callback.save_weights_only]
+
+
+def _list_directories(trainer: Trainer) -> list[str]:
+    return sorted({_get_directory(trainer, callback) for callback in _list_callbacks(trainer)})
+
+
+def _get_directory(trainer: Trainer, callback: Any) -> str:
+    """The default of `dirpath` is set only after a checkpoint has been selected."""
+    return str(callback._ModelCheckpoint__resolve_ckpt_dir(trainer))
+
+
+def _list_files(directory: str) -> list[str]:
+    return list_files(directory, ModelCheckpoint.FILE_EXTENSION)
+
+
+def _get_local_path(path: Any) -> Path | None:
+    return Path(url_to_fs(str(path))[1]) if _is_local_file_protocol(path) else None

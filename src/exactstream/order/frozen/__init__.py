@@ -1,0 +1,1 @@
+"""The orders of earlier releases, which stored jobs keep. No result here may change."""

@@ -1,0 +1,1 @@
+"""Turns the tokens of rows into sequences of a fixed length."""

@@ -1,0 +1,1 @@
+"""What a worker finds and checks before its run starts."""

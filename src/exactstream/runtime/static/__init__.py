@@ -1,0 +1,1 @@
+"""The runs of a loader whose rank and world size are fixed."""

@@ -1,0 +1,1 @@
+"""Object stores and HTTP servers: their clients, credentials and response checks."""
