@@ -10,4 +10,4 @@ is still a quotation. For known libraries the row must contain the whole message
 **Cost.** An error that quotes such a phrase from a row's compressed content now stops the job, and names the remedy.
 A library that reports a failed allocation in other words is still not recognized.
 
-**Test.** `test_an_address_space_limit_makes_no_row_bad` in `tests/loader/test_error_causes.py`.
+**Test.** `test_an_address_space_limit_makes_no_row_bad` in `tests/transform/test_error_causes.py`.

@@ -21,4 +21,4 @@ A fork lacks the original's start records, so its own record has the builds that
 **Cost.** In the second case, the rows that the first launch excluded stay excluded, because that launch may have been a plain resume.
 New IDs for an added source make a start read the start records since its checkpoint.
 
-**Tests.** `tests/loader/test_ambiguous_row_ids.py`.
+**Tests.** `tests/checkpoint/resume/test_ambiguous_row_ids.py`.

@@ -11,5 +11,5 @@ pickled pixels, which the transform may have changed. Refusing the pickle would 
 **Cost.** The file is sent too, and the trainer decodes the current frame again. Above 64 MiB, or after a transform has loaded its own
 WebP or AVIF file, no bytes are available. `seek` then raises and names the remedies.
 
-**Tests.** `test_an_animated_image_keeps_its_frames` in `tests/loader/test_transform_failures.py`, and
-`test_an_animation_keeps_its_frames_position_and_changes` and the next one in `tests/loader/test_images.py`.
+**Tests.** `test_an_animated_image_keeps_its_frames` in `tests/transform/test_transform_failures.py`, and
+`test_an_animation_keeps_its_frames_position_and_changes` and the next one in `tests/transform/test_images.py`.

@@ -27,7 +27,7 @@ constant can shrink. Rows of 500 B move 380 bytes in a first build, which leaves
 | **Sorted tables of lookup keys, in prefix and detail pages** | 2.3 to 3.8 a key | One or two a table and partition | Chosen |
 
 A text row has two lookup keys, a chat up to eight, and a row with `key_columns` one. A lookup only finds candidates. The search of 0.2 then runs on their full keys, so
-its decisions are unchanged, except for which 64 rows of a boilerplate it samples. `tests/index/test_appends.py` compares both searches on random histories.
+its decisions are unchanged, except for which 64 rows of a boilerplate it samples. `tests/index/building/test_appends.py` compares both searches on random histories.
 Tables are a cache: after any damage, the leader verifies all keys, and repeats the lookup alone. With `key_columns`, they replace the temporary partitions.
 
 ## Each change

@@ -7,7 +7,7 @@ files, which are not kept here.
 
 ## Mismatches
 
-The first five have tests that failed before the fix: `tests/columnar/test_old_writers.py` and
+The first five have tests that failed before the fix: `tests/formats/columnar/test_old_writers.py` and
 `tests/storage/test_configuration.py`.
 
 | Assumption | What the source says | Effect | Fix |

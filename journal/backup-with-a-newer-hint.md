@@ -8,4 +8,4 @@
 
 **Fix.** The error names the hint, and says to delete it in such a copy. The next error does the same for newer manifests, which `cp -r` can bring.
 
-**Test.** `tests/loader/test_copied_locations.py::test_backup_with_a_newer_hint_resumes_after_its_deletion`
+**Test.** `tests/checkpoint/test_copied_locations.py::test_backup_with_a_newer_hint_resumes_after_its_deletion`

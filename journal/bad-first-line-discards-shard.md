@@ -9,4 +9,4 @@
   own rule: a file is text if its signature leads to no row and one of its lines is valid. A file that
   has an archive's signature and is also truncated still keeps no row, since it may be a truncated archive.
 - **Cost:** A file in another format is read to its end before it is refused.
-- **Test:** `tests/index/test_bad_lines.py`: `test_bad_first_and_last_lines_are_bad_rows`.
+- **Test:** `tests/formats/test_bad_lines.py`: `test_bad_first_and_last_lines_are_bad_rows`.

@@ -9,4 +9,4 @@ one without it failed the coordinator with `KeyError`.
 
 **Fix.** They are compared by step and phase. A save at the previous save's step never goes back to an earlier phase.
 
-**Test.** `tests/loader/test_last_checkpoint.py::test_epoch_without_a_step_lists_its_bad_rows_once`
+**Test.** `tests/checkpoint/test_last_checkpoint.py::test_epoch_without_a_step_lists_its_bad_rows_once`

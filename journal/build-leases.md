@@ -18,7 +18,7 @@ lease has stopped changing. Tasks are deterministic and idempotent, so a lease i
 A rank that was only paused can store staged rows after the build has been published and cleaned. It notices the publication after its scan, and
 cleans again. Its late copy objects get the recorded tombstones, like any upload.
 
-`tests/index/test_lost_ranks.py` kills or pauses real processes after chosen writes, and compares every copy object with that of a single rank.
+`tests/index/building/test_lost_ranks.py` kills or pauses real processes after chosen writes, and compares every copy object with that of a single rank.
 
 **Limits.** Takeovers begin only when a rank has finished its own share. A slow rank keeps its work while any task finishes. No rank beyond
 `world_size` can join, and every rank still lists the corpus. [A benchmark](corpus-lifecycle.md) measures the repeated work. No test used several machines.

@@ -8,4 +8,4 @@
 
 **Fix.** `close()` also waits for them, within its timeout for checkpoints or else `commit_after_seconds`.
 
-**Test.** `tests/loader/test_last_checkpoint.py::test_close_waits_for_callbacks`
+**Test.** `tests/checkpoint/test_last_checkpoint.py::test_close_waits_for_callbacks`

@@ -8,4 +8,4 @@
 
 **Fix.** It cancels the hook last, so the exit waits for that thread, up to its usual 10 s.
 
-**Test.** `tests/loader/test_checkpoint_leads.py::test_exit_waits_for_the_callback_of_a_garbage_collected_loader`.
+**Test.** `tests/checkpoint/test_checkpoint_leads.py::test_exit_waits_for_the_callback_of_a_garbage_collected_loader`.

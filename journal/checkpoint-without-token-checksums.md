@@ -14,4 +14,4 @@ made such a change still work.
 still loses those rests, which are listed.
 
 **Test.**
-`tests/loader/test_token_checksums.py::test_a_checkpoint_without_checksums_refuses_another_version_until_it_has_them`
+`tests/checkpoint/resume/test_token_checksums.py::test_a_checkpoint_without_checksums_refuses_another_version_until_it_has_them`

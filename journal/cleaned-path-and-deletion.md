@@ -12,4 +12,4 @@ later returned under another path with another column. The build succeeded, and 
 **Cost.** One confirmation before the next new rows. The refusal that asks for `cleaned_paths` prints its key, so one
 command can pass both.
 
-**Test.** `test_cleaned_paths_confirm_no_deletion` in `tests/index/test_build_sequences.py`.
+**Test.** `test_cleaned_paths_confirm_no_deletion` in `tests/index/history/test_build_sequences.py`.

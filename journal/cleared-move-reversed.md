@@ -11,4 +11,4 @@ and was confirmed. As a new source, it was refused with the advice to confirm it
 
 **Cost.** None.
 
-**Test.** `test_confirmation_clears_the_assumed_moves_of_an_earlier_build` in `tests/index/test_build_sequences.py`.
+**Test.** `test_confirmation_clears_the_assumed_moves_of_an_earlier_build` in `tests/index/history/test_build_sequences.py`.

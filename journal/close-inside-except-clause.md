@@ -8,4 +8,4 @@
 
 **Fix.** `with` uses only its own exception, and `close()` ignores the one that was active when the loader was created.
 
-**Test.** `tests/loader/test_last_checkpoint.py::test_handled_exception_does_not_shorten_the_wait`
+**Test.** `tests/checkpoint/test_last_checkpoint.py::test_handled_exception_does_not_shorten_the_wait`

@@ -6,4 +6,4 @@
 
 **Fix.** Only an image that still has its file is decoded. It costs nothing.
 
-**Test.** `test_a_result_may_hold_an_image_without_its_file` in `tests/loader/test_images.py`.
+**Test.** `test_a_result_may_hold_an_image_without_its_file` in `tests/transform/test_images.py`.

@@ -42,5 +42,5 @@ A slow plain `collate` makes `next()` a likely target of a handler that raises. 
 The interrupted step is not collated again, because `collate` may have modified its rows. As after any other interruption of a delivery,
 `next()` then raises, and a checkpoint resumes at that step. A copy of the rows before each call would permit a retry, but doubles the cost of every step.
 
-**Tests:** `tests/loader/test_collate_threads.py`, of which three fail on a5247db with wrong batches, `test_collate_buffers.py`, `test_collated_copy.py`,
+**Tests:** `tests/pipeline/test_collate_threads.py`, of which three fail on a5247db with wrong batches, `test_collate_buffers.py`, `test_collated_copy.py`,
 and `test_signal_during_collate_loses_no_step`.

@@ -9,7 +9,7 @@
 
 **Cost.** An exception of `collate` is no longer logged before its step.
 
-**Tests,** in `tests/loader/test_collate_buffers.py`: `test_step_for_which_collate_raises_can_be_skipped` and
+**Tests,** in `tests/pipeline/test_collate_buffers.py`: `test_step_for_which_collate_raises_can_be_skipped` and
 `test_reused_buffer_may_overwrite_a_batch_of_a_replaced_pipeline`.
 `test_an_error_in_a_skipped_step_does_not_consume_the_batch_before_it` had used `collate` to fail the pipeline in a skipped step. It now injects that error
 in `StepQueue.add_step`, which calls `collate`, and keeps its assertions.

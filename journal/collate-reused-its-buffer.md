@@ -36,4 +36,4 @@ It also overlapped two loaders' first calls, so the second now waits.
 A result with 65,536 tuples took 220 ms, so only the first call now inspects long lists of containers. Reuse that starts there later **is still open**.
 A `collate` that returns a cached constant no longer overlaps with the training step.
 
-**Tests:** `tests/loader/test_collate_buffers.py`, and the last two of `tests/loader/test_result_copies.py`.
+**Tests:** `tests/pipeline/test_collate_buffers.py`, and the last two of `tests/transform/test_result_copies.py`.

@@ -88,7 +88,7 @@ instead of raising an error with the file's name.
   streams, and trusts a footer that lists too few batches. Each loses rows silently, and each is now damage.
 - The search for a page's last fragment indexed past the end of a list. The first test run found it.
 - 35,000 seeded mutations of 18 sample files found no crash, hang or undecodable accepted block
-  (`python -m tests.columnar.fuzzing`). About 54% were accepted: without page CRCs, neither format can
+  (`python -m tests.formats.columnar.fuzzing`). About 54% were accepted: without page CRCs, neither format can
   reveal a changed value.
 
 ## Left open

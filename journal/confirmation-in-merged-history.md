@@ -11,4 +11,4 @@ a build in the first location with the second as `previous_index` gave no warnin
 
 **Cost.** A merge of diverged histories can ask for a confirmation again.
 
-**Test.** `test_confirmation_ends_when_the_file_returns_in_previous_index` in `tests/index/test_build_sequences.py`.
+**Test.** `test_confirmation_ends_when_the_file_returns_in_previous_index` in `tests/index/history/test_build_sequences.py`.

@@ -15,4 +15,4 @@ Waiting only for the same rank's confirmations was dropped too, because the rank
 checkpoint that adds an unconfirmed failure, as most do in a large job, if the slow rank owes a confirmation. That wait is needed: the
 answer can show that the listed row is good, as in the second test.
 
-**Tests.** `test_a_checkpoint_waits_only_for_the_confirmation_of_its_bad_rows` and the next one in `tests/loader/test_blocked_transforms.py`.
+**Tests.** `test_a_checkpoint_waits_only_for_the_confirmation_of_its_bad_rows` and the next one in `tests/transform/test_blocked_transforms.py`.

@@ -13,4 +13,4 @@ location's latest build supplies the history alone.
 
 **Cost.** None.
 
-**Test.** `test_cleaned_file_is_confirmed_once_for_two_locations` in `tests/index/test_build_sequences.py`.
+**Test.** `test_cleaned_file_is_confirmed_once_for_two_locations` in `tests/index/history/test_build_sequences.py`.

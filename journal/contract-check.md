@@ -16,7 +16,7 @@ The corpus had 2,000 rows, and each result was compared with a direct call or an
 | A plain callable guards a temporary file with a `threading.Lock`, with `thread_count=3` | 1,950 rows had another row's data, or none | Right | Fixed: it gets one thread. **Open** for two loaders, which have two forks. |
 
 Threads in one fork would fix the last, but would share a `transformers` tokenizer, which is more common than such a file.
-The tests are in `tests/loader/test_contract_bugs.py` and `tests/index/test_energon.py`. The names for OpenCV, psycopg and PyMySQL,
+The tests are in `tests/transform/test_contract_bugs.py` and `tests/index/selection/test_energon.py`. The names for OpenCV, psycopg and PyMySQL,
 and CUDA's message, were not checked against those libraries.
 
 ## What held

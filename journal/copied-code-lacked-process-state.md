@@ -19,4 +19,4 @@ A module that its own code looks up by name enters the child's `sys.modules`, if
 **Still open** with a `process_count` of 1 or more, which forbids the trainer: `hash`, `eval`, `exec`, `import_module` and `__subclasses__`. No interface passes
 a random hash seed to a child. A refusal would stop valid jobs, such as one that seeds a generator with `hash((seed, row_id))`.
 
-**Tests:** `tests/loader/test_copied_code.py`.
+**Tests:** `tests/transform/test_copied_code.py`.

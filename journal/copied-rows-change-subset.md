@@ -13,4 +13,4 @@ precedes a partial match, and an unedited file an edited one.
 **Cost.** 16 bytes per such row in the file table. In a shuffled copy, the row stays in the bucket of its position, so a subset
 reads one more block for it. Equal rows that one build first indexes together still get independent values.
 
-**Tests.** `tests/index/test_inherited_values.py`, and `check_copied_rows` of `tests.promises.rebuilds`.
+**Tests.** `tests/index/history/test_inherited_values.py`, and `check_copied_rows` of `tests.promises.rebuilds`.

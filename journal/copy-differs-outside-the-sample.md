@@ -40,4 +40,4 @@ The tests of the fallback used `csv.field_size_limit` as a setting that no child
 
 A `TransformFactory` or `process_count=0` is exact.
 
-**Tests.** `test_the_copy_has_the_settings_of_the_standard_library`, and the expected failure `test_a_setting_that_affects_no_sample_row_applies` in `tests/loader/test_plain_callables.py`.
+**Tests.** `test_the_copy_has_the_settings_of_the_standard_library`, and the expected failure `test_a_setting_that_affects_no_sample_row_applies` in `tests/transform/test_plain_callables.py`.

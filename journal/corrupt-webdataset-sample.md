@@ -6,5 +6,5 @@
 - **Fix:** Blocks are withheld until the shard has been read, also past an invalid tar header. Those that
   overlap a corrupt member are dropped, as in JSON Lines.
 - **Cost:** A corrupt shard of one member keeps no sample.
-- **Test:** `tests/token_formats/test_tar_shards.py`:
+- **Test:** `tests/formats/tokens/test_tar_shards.py`:
   `test_samples_of_a_member_that_fails_its_checksum_are_dropped`.

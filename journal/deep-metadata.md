@@ -8,4 +8,4 @@
 
 **Fix.** `save_checkpoint` refuses more than 200 levels, the limit of a JSON row.
 
-**Test.** `tests/loader/test_checkpoint_leads.py::test_metadata_that_a_resume_may_fail_to_decode_is_refused`.
+**Test.** `tests/checkpoint/test_checkpoint_leads.py::test_metadata_that_a_resume_may_fail_to_decode_is_refused`.

@@ -11,4 +11,4 @@ under a new path, all 200 excluded rows arrived without any confirmation.
 
 **Cost.** Two IDs in the file table for each such file.
 
-**Test.** `test_deleted_file_is_lost_once_its_duplicate_is` in `tests/index/test_build_sequences.py`.
+**Test.** `test_deleted_file_is_lost_once_its_duplicate_is` in `tests/index/history/test_build_sequences.py`.

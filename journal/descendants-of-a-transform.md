@@ -9,4 +9,4 @@
 **Cost.** A signal to the trainer's group, such as Ctrl-Z, no longer reaches it. It then idles once its queue is full.
 A descendant that starts its own group or session still survives.
 
-**Tests.** The last two in `tests/loader/test_blocked_transforms.py`.
+**Tests.** The last two in `tests/transform/test_blocked_transforms.py`.

@@ -9,4 +9,4 @@ and hash order. Checkpoints store digests of token IDs, which are unchanged.
 
 **Cost.** Replicas whose results have only private attributes must now agree on those.
 
-**Test.** `tests/loader/test_result_digests.py`.
+**Test.** `tests/transform/test_result_digests.py`.

@@ -6,4 +6,4 @@
 - **Fix:** A file with a chunk's name is refused if LitData's `index.json` lies beside it, and Fernet
   ciphertext under any name.
 - **Cost:** One read per file with a chunk's name.
-- **Test:** `tests/token_formats/test_writers.py`: `test_encrypted_litdata_chunk_is_refused`.
+- **Test:** `tests/formats/tokens/test_writers.py`: `test_encrypted_litdata_chunk_is_refused`.

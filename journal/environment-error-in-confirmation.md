@@ -2,4 +2,4 @@
 
 A model that tested transforms found this with real loaders.
 Any failure in the trainer confirmed that of the copy. An environment error is now retried.
-`tests/loader/test_transform_failures.py` shows it.
+`tests/transform/test_transform_failures.py` shows it.

@@ -12,4 +12,4 @@ index.
 **Cost.** None.
 
 **Test.** `test_job_accepts_the_path_that_an_erased_file_has_in_a_later_build_of_version_3` in
-`tests/index/test_build_sequences.py`.
+`tests/index/history/test_build_sequences.py`.

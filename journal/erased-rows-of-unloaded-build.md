@@ -8,4 +8,4 @@
 
 **Fix.** A `DataError` is deferred too.
 
-**Test.** `tests/loader/test_state_restarts.py::test_erased_rows_of_the_latest_checkpoint_do_not_refuse_another_state`
+**Test.** `tests/runtime/test_state_restarts.py::test_erased_rows_of_the_latest_checkpoint_do_not_refuse_another_state`

@@ -17,4 +17,4 @@ That is open (`test_older_job_keeps_its_division_of_a_linked_directory`). No fix
 a file from one source because another has it. Its arguments then equal those of a blocklist that names only one source. Neither result
 is right for both, so the run is now refused with both remedies. Only new exclusions and new sources are compared, which keeps stored jobs running.
 
-**Tests.** `test_exclusion_reaches_a_source_whose_data_location_is_a_link`, and `tests/index/test_equal_files.py`.
+**Tests.** `test_exclusion_reaches_a_source_whose_data_location_is_a_link`, and `tests/index/deletion/test_equal_files.py`.

@@ -12,4 +12,4 @@ the IDs for that build.
 that `load_state_dict` starts records them. Where no state is
 required, the first run cannot know that it will be replaced, so the second ignores the exclusions that it added.
 
-**Test.** `tests/loader/test_state_restarts.py::test_new_row_ids_belong_to_the_build_of_the_loaded_state`
+**Test.** `tests/runtime/test_state_restarts.py::test_new_row_ids_belong_to_the_build_of_the_loaded_state`

@@ -14,4 +14,4 @@ no longer runs in the constructor's thread.
 all 8 checkpoints resumed on two workers with each row delivered or listed once. With packing, 2 of 9 were refused, because
 a partly delivered row now fails. They resumed exactly with a new `transform_version`, as the error advises.
 
-**Test.** `test_the_settings_and_clients_of_a_factory_apply_to_its_transform` in `tests/loader/test_transform_threads.py`.
+**Test.** `test_the_settings_and_clients_of_a_factory_apply_to_its_transform` in `tests/transform/test_transform_threads.py`.

@@ -7,4 +7,4 @@
 **Fix.** A task's record has no row until the first call, or while a factory runs. The monitor applies the load timeout
 to that state in every kind of pool. This costs nothing.
 
-**Test.** `test_the_time_of_a_factory_is_not_that_of_a_row` in `tests/loader/test_transform_threads.py`.
+**Test.** `test_the_time_of_a_factory_is_not_that_of_a_row` in `tests/transform/test_transform_threads.py`.

@@ -5,4 +5,4 @@
 - **Cause:** The scan yielded the unterminated last row before it reported the missing end token.
 - **Fix:** Text and zeros without an end token are reported before any row. Existing indexes keep their rows.
 - **Cost:** None.
-- **Test:** `tests/token_formats/test_writers.py`: `test_failed_download_in_a_token_series_has_no_row`.
+- **Test:** `tests/formats/tokens/test_writers.py`: `test_failed_download_in_a_token_series_has_no_row`.

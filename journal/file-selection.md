@@ -22,7 +22,7 @@ snapshot's totals are compared, and the refusal has a pyiceberg command.
 ## Check against the real writers
 
 deltalake 1.8.0, pyiceberg 0.12.0, pyspark 4.3.0, datatrove 0.10.1 and datasets 5.3.0 wrote these
-directories. `tests/index/layouts.py` reproduces their paths and manifests.
+directories. `tests/index/selection/layouts.py` reproduces their paths and manifests.
 
 | Directory | Outcome | Rows, all distinct and as intended |
 |---|---|---|

@@ -12,4 +12,4 @@ earlier releases accepted such histories.
 
 **Limit.** Other `columns` may change the tokens on purpose, so nothing can be compared there.
 
-**Test.** `tests/loader/test_filter_checks.py::test_tokenizers_are_compared_across_a_change_of_the_filter`.
+**Test.** `tests/transform/test_filter_checks.py::test_tokenizers_are_compared_across_a_change_of_the_filter`.

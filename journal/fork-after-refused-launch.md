@@ -14,5 +14,5 @@ A tester showed that the first version of this missed new exclusions, and raised
 
 **Limit.** A fork on which a run has started is an independent job, and keeps its own skips and exclusions.
 
-**Tests.** In `tests/loader/test_fork.py`: `test_fork_into_the_location_of_a_refused_launch`,
+**Tests.** In `tests/checkpoint/test_fork.py`: `test_fork_into_the_location_of_a_refused_launch`,
 `test_a_job_that_has_trained_without_saving_is_no_destination` and `test_repeated_fork_copies_a_later_change_until_its_first_run`.

@@ -10,4 +10,4 @@
 
 **Cost.** 10 s for a destination whose last launch was killed before its first step.
 
-**Test.** `tests/loader/test_fork.py::test_fork_does_not_end_a_job_whose_snapshot_has_no_step_yet`
+**Test.** `tests/checkpoint/test_fork.py::test_fork_does_not_end_a_job_whose_snapshot_has_no_step_yet`

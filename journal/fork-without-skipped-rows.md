@@ -8,4 +8,4 @@
 
 **Fix.** Only that case may lack them. Any other raises before the fork record, so repeating the command completes it.
 
-**Test.** `tests/loader/test_copied_locations.py::test_fork_without_a_needed_object_fails_until_it_is_restored`
+**Test.** `tests/checkpoint/test_copied_locations.py::test_fork_without_a_needed_object_fails_until_it_is_restored`

@@ -9,4 +9,4 @@
 **Fix.** `ExitHook` also registers a `multiprocessing` finalizer. Those run before non-daemon threads have ended, so it closes the
 loader from a thread that waits for them.
 
-**Test.** `tests/loader/test_last_checkpoint.py::test_multiprocessing_worker_waits_at_its_exit`
+**Test.** `tests/checkpoint/test_last_checkpoint.py::test_multiprocessing_worker_waits_at_its_exit`

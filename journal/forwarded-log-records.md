@@ -8,4 +8,4 @@
 
 **Cost.** A handler in the trainer gets the text of any other object in `extra`.
 
-**Test.** `test_a_log_record_can_hold_any_value` in `tests/loader/test_error_causes.py`.
+**Test.** `test_a_log_record_can_hold_any_value` in `tests/transform/test_error_causes.py`.

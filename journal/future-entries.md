@@ -9,7 +9,7 @@ No row was lost or repeated, but a loss curve could not be compared with the ori
    that round would have caused a rebalance at the round's start. All four cases of `tests/order/test_future_entries.py`
    failed.
 2. An entry before a pending skip made the run withhold the skip's rows from its first step. That cancelled the tails,
-   and changed every rebalance that saw those rows. 5 of the 16 seeds in `tests/loader/test_skip_schedules.py` failed.
+   and changed every rebalance that saw those rows. 5 of the 16 seeds in `tests/checkpoint/skips/test_skip_schedules.py` failed.
 
 ## The round
 

@@ -13,4 +13,4 @@ which has no body. botocore was tested against MinIO. The rules for GCS and Azur
 is, so it now raises for both, as it always did for `requests`, `urllib` and `fsspec`. A 410, or a store's request ID behind a presigned URL,
 still makes the row bad. A job that skips dead links with httpx or aiohttp must convert their 404 to `ValueError`, as it must their 403.
 
-**Tests.** `test_an_answer_of_a_gateway_makes_no_row_bad` and `test_a_transform_decides_whether_a_plain_404_makes_the_row_bad` in `tests/loader/test_error_causes.py`.
+**Tests.** `test_an_answer_of_a_gateway_makes_no_row_bad` and `test_a_transform_decides_whether_a_plain_404_makes_the_row_bad` in `tests/transform/test_error_causes.py`.

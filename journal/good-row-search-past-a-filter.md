@@ -11,4 +11,4 @@ search reads the whole source before it raises. No sample tells such a source fr
 shard. The worker logs the first traceback after 2,048, 4,096, ... failures. Listing the rows as bad without a
 known-good row was rejected: a faulty host would then lose them.
 
-**Test.** `test_thousands_of_bad_rows_may_precede_the_only_good_one` in `tests/loader/test_good_row_search.py`.
+**Test.** `test_thousands_of_bad_rows_may_precede_the_only_good_one` in `tests/transform/test_good_row_search.py`.

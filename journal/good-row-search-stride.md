@@ -11,4 +11,4 @@ independent. The search ends when a Chernoff bound, summed over all draws, shows
 
 **Cost.** None for a valid job. A transform that always fails is stopped after 16 ranges at the default limit.
 
-**Test.** `test_every_shard_may_start_with_bad_rows` in `tests/loader/test_good_row_search.py`.
+**Test.** `test_every_shard_may_start_with_bad_rows` in `tests/transform/test_good_row_search.py`.

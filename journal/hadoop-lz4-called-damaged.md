@@ -11,5 +11,5 @@ it decompresses the parts with cramjam, presents each row group to pyarrow as un
 
 **Cost.** Chunks with this codec are read twice, and one decompressed row group is in memory.
 
-**Tests,** in `tests/columnar/test_old_writers.py`: `test_hadoop_lz4_is_read` and `test_damaged_part_of_a_hadoop_lz4_page_is_reported`.
+**Tests,** in `tests/formats/columnar/test_old_writers.py`: `test_hadoop_lz4_is_read` and `test_damaged_part_of_a_hadoop_lz4_page_is_reported`.
 Files of pyspark 4.3.0 with page versions 1 and 2, on which `read_table` fails, were checked once: all 20,000 rows equaled those of a Snappy copy.

@@ -7,4 +7,4 @@
   name, or all that distinguishes the name from a sibling. Counting every word would refuse
   `train/unit-test.jsonl` and `val_Latn/train/`.
 - **Cost:** None.
-- **Test:** `tests/index/test_selection.py`: `test_held_out_name_counts_in_any_part_of_the_path`.
+- **Test:** `tests/index/selection/test_selection.py`: `test_held_out_name_counts_in_any_part_of_the_path`.

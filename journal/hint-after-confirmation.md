@@ -9,4 +9,4 @@
 **Fix.** It is written before, which adds one write to a commit's latency. If that write fails, the checkpoint is confirmed,
 since it is saved, and maintenance repeats the write.
 
-**Test.** `tests/loader/test_copied_locations.py::test_loss_of_a_just_confirmed_record_is_detected`
+**Test.** `tests/checkpoint/test_copied_locations.py::test_loss_of_a_just_confirmed_record_is_detected`

@@ -9,4 +9,4 @@ for truncated images that the filter rejects. With a process pool, or a fallback
 
 **Cost.** Such a source lists an invalid image with the stage `transform`, after the usual repeated attempts.
 
-**Tests.** `test_a_filter_may_reject_an_invalid_image` and the next one in `tests/loader/test_images.py`.
+**Tests.** `test_a_filter_may_reject_an_invalid_image` and the next one in `tests/transform/test_images.py`.

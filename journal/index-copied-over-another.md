@@ -11,4 +11,4 @@ the earlier corpus: 200 rows instead of 400.
 
 **Cost.** 34 bytes in each log record for each distinct build.
 
-**Test.** `test_index_that_is_copied_over_another_stays_the_latest` in `tests/index/test_build_sequences.py`.
+**Test.** `test_index_that_is_copied_over_another_stays_the_latest` in `tests/index/history/test_build_sequences.py`.

@@ -7,4 +7,4 @@
   syntax.
 - **Fix:** Any scalar is a name, `...` ends the front matter, and a key's colon needs whitespace after it.
 - **Cost:** None.
-- **Test:** `tests/index/test_selection.py`: `test_readme_without_data_files_is_not_refused`.
+- **Test:** `tests/index/selection/test_selection.py`: `test_readme_without_data_files_is_not_refused`.

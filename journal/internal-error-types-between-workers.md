@@ -8,4 +8,4 @@
 
 **Fix.** Such a subclass is sent as its nearest public base, also after a failed prefetch or probe.
 
-**Test.** `tests/loader/test_checkpoint_leads.py::test_missing_bucket_of_the_coordinator_is_a_storage_error`
+**Test.** `tests/checkpoint/test_checkpoint_leads.py::test_missing_bucket_of_the_coordinator_is_a_storage_error`

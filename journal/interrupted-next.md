@@ -11,4 +11,4 @@ holds the earlier position. If an exception leaves it set, checkpoints use it an
 need an undo of the skip filter's and the queue's state, for a window of microseconds, and was not built. The flag is cleared after
 the library's last call, since CPython runs handlers only at calls and backward jumps.
 
-**Test.** `tests/loader/test_interruptions.py` raises at each such call in turn, with and without skips.
+**Test.** `tests/runtime/test_interruptions.py` raises at each such call in turn, with and without skips.

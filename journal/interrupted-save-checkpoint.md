@@ -9,4 +9,4 @@
 **Fix.** The caller only queues the request. The report thread, which runs no handlers, assigns its key and takes its bad rows.
 
 **Test.** `test_exception_anywhere_in_save_checkpoint_loses_no_bad_row` and `test_handler_may_save_inside_save_checkpoint` in
-`tests/loader/test_interruptions.py`
+`tests/runtime/test_interruptions.py`

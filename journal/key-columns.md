@@ -31,7 +31,7 @@ every column. Its search reads all earlier keys once for each 2²¹ new rows.
 - "An undecodable row is never delivered, so it needs no identity." It can be erased, and a later version of its file can repair it. A takedown of
   such a single row therefore keeps the old checks.
 - A wholly excluded file that had received appended rows of other files was refused, as without keys. Three of six seeds of the random test in
-  `tests/index/test_key_columns.py` met that. Its first rows are now excluded alone.
+  `tests/index/keys/test_key_columns.py` met that. Its first rows are now excluded alone.
 - Tracked moves used to be few, so the check for a repeated source ignored them. With keys, a whole reshard is tracked. Sources whose subsets
   overlap now share a file if any row has moved between their builds.
 

@@ -6,4 +6,4 @@
 
 **Fix.** It keeps the epoch too. This costs nothing.
 
-**Test.** `test_a_known_good_row_is_retried_in_the_epoch_that_accepted_it` in `tests/loader/test_good_row_search.py`.
+**Test.** `test_a_known_good_row_is_retried_in_the_epoch_that_accepted_it` in `tests/transform/test_good_row_search.py`.

@@ -9,4 +9,4 @@ that the copy had transformed meanwhile stayed in their steps.
 
 **Cost.** Such a job needs a factory or `process_count=0`. Its first batches may be delivered by then, so they cannot be replaced.
 
-**Test.** `test_a_difference_behind_a_filter_commits_no_result_of_the_copy` in `tests/loader/test_transform_threads.py`.
+**Test.** `test_a_difference_behind_a_filter_commits_no_result_of_the_copy` in `tests/transform/test_transform_threads.py`.

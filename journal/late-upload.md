@@ -26,4 +26,4 @@ memory, which can be gigabytes. The command fails there without `--allow-uncheck
 **Cost.** After a takedown, each build reads all group manifests, and downloads each new object with tombstones once.
 A small upload takes four requests on S3 instead of one.
 
-**Test.** `test_next_command_undoes_the_late_writes_of_a_takedown`, and `tests/index/test_late_uploads.py` on MinIO.
+**Test.** `test_next_command_undoes_the_late_writes_of_a_takedown`, and `tests/index/deletion/test_late_uploads.py` on MinIO.

@@ -19,7 +19,7 @@ the files of those steps too. It then also refuses a harmless change of a row be
 then leave equal locations. A checkpoint that has expired, or that an earlier release saved, is not compared. Neither is one after a replay without a rebalance,
 if a split's whole last fifth has become good. A margin of half a split made unchanged jobs transform their rows twice.
 
-**Tests** in `tests/loader/test_skip_bad_rows.py`: `test_later_bad_rows_do_not_change_the_replay_of_a_packed_tail`,
+**Tests** in `tests/checkpoint/skips/test_skip_bad_rows.py`: `test_later_bad_rows_do_not_change_the_replay_of_a_packed_tail`,
 `test_refused_replay_of_a_tail_can_be_replaced_by_a_wider_skip`, and the expected failure
 `test_later_bad_rows_change_no_replay_of_a_tail_without_a_checkpoint`.
 

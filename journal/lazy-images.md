@@ -15,4 +15,4 @@ jobs, or doubles the work. It would also ignore a factory's `LOAD_TRUNCATED_IMAG
 **Cost.** Without a transform, the loader decodes the pixels, and prefetched rows are larger. Truncated images are now bad
 rows, but [only in new jobs](skip-after-image-became-bad.md).
 
-**Test.** `tests/loader/test_images.py`.
+**Test.** `tests/transform/test_images.py`.

@@ -13,4 +13,4 @@ decodes a row's video is lazy on purpose.
 iterator. One of over 2²⁰ items raises when the consumer gets that far. The globals of libraries are not followed.
 
 **Tests.** `test_a_new_iterator_may_refer_to_a_reused_list`, `test_lazy_values_may_refer_to_reused_objects` and the next three in
-`tests/loader/test_result_copies.py`.
+`tests/transform/test_result_copies.py`.

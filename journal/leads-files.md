@@ -4,12 +4,12 @@ Models acting as testers had seen each of these once, or only read it in the sou
 
 | Suspicion | Reproduced | Outcome | Test |
 |---|---|---|---|
-| `list_view<timestamp[ns]>` crashes indexing | Yes | Type normalization skipped list views, so a `Timestamp` reached the row hash. It now descends into them, and casts node by node. | `tests/columnar/test_nested_types.py` |
+| `list_view<timestamp[ns]>` crashes indexing | Yes | Type normalization skipped list views, so a `Timestamp` reached the row hash. It now descends into them, and casts node by node. | `tests/formats/columnar/test_nested_types.py` |
 | A `pandas.cut` column crashes indexing | Yes, in Arrow; pyarrow 27 cannot write it to Parquet | Dictionaries of structs are now read. In a process in which pandas has registered its interval type, pyarrow itself cannot open the file; that `TypeError` is now a `DataError`. | The same file |
 | Parquet with one repeated nested value of 900 kB is called damaged | Yes, with 1,100 lists of three such strings; not with a struct | The footer counts a dictionary value once, so a batch of 1,024 rows overflowed 32-bit offsets. The row group is then read again in smaller batches. The failed attempt still allocates over 2 GiB, so the test injects the error; the real file was indexed once. | The same file |
-| Spark's LZ4 Parquet is called damaged | Yes | It is [refused with its cause](hadoop-lz4-called-damaged.md). | `tests/columnar/test_old_writers.py` |
-| A last token shard without an end token is refused | Yes | It is read if its predecessor in a numbered series exists, unless it is text or zeros. | `tests/token_formats/test_writers.py` |
-| `.parquet.gzip` shards are only logged | Yes | They are read. | `tests/index/test_selection.py` |
+| Spark's LZ4 Parquet is called damaged | Yes | It is [refused with its cause](hadoop-lz4-called-damaged.md). | `tests/formats/columnar/test_old_writers.py` |
+| A last token shard without an end token is refused | Yes | It is read if its predecessor in a numbered series exists, unless it is text or zeros. | `tests/formats/tokens/test_writers.py` |
+| `.parquet.gzip` shards are only logged | Yes | They are read. | `tests/index/selection/test_selection.py` |
 | `.tar.zst` shards are only logged | Yes | They are refused until they are unpacked or excluded. | The same file |
 | A build waits for a hung scan | Yes, with a read that blocks | A scan reads a file system in a second thread, and raises `StorageError` after `retry_timeout_seconds + request_timeout_seconds`. That timeout then moved into the store: see `hung-file-system.md`. A build still waits for a paused process. | `tests/storage/test_timeouts.py` |
 

@@ -2,14 +2,14 @@
 
 | Lead | What was run | Outcome |
 |---|---|---|
-| `_add_credentials` takes status 404 for acceptance. | `tests/index/test_data_credentials.py` | Reproduced and [fixed](token-rejected-with-404.md). |
+| `_add_credentials` takes status 404 for acceptance. | `tests/index/reading/test_data_credentials.py` | Reproduced and [fixed](token-rejected-with-404.md). |
 | A listing may have both names of a file that is moved by copy and delete. | `list_objects` on a file system, with the move injected between its two walks. | Reproduced and [fixed](file-moved-during-listing.md). |
 | A gap in the log behind a stale `latest` may fail every build. | Three builds after a record was deleted. | Reproduced and [fixed](gap-in-the-index-log.md). |
 | 925260f and 503a2e6 can overwrite a root of version 4. | Builds of all three releases in such a location. | Reproduced, with erased and leaked rows, and [fixed](root-past-the-log.md). |
 | A stalled repair may delete a published object. | A whole build during the deletion in `repair_block_table`. | Reproduced and [fixed](stalled-deletion.md). |
 | A moved index may select another corpus with equal names and sizes. | An index was copied beside such a corpus. | It selects it, but no wrong row results. In place, the first block's checksum raises `DataError`. A copy delivers its own rows. |
 | A distributed build repairs no damage. | Three ranks, after a copy object, a sidecar, a file table or the root was deleted. | It repairs only the last two. A single rank repairs all four, as the manual says. Ranks other than 0 raised for the file table, and now read its backup. They also returned at once for an unchanged index of an earlier release, which left it without row keys; that is fixed. |
-| A build or takedown that dies after its upload leaves erased text. | `tests/index/test_withheld_sidecars.py`, `tests/index/test_index_log.py` | [Fixed](withheld-sidecars.md) for a build after the takedown. If the two overlap, the next command erases the text. |
+| A build or takedown that dies after its upload leaves erased text. | `tests/index/deletion/test_withheld_sidecars.py`, `tests/index/test_index_log.py` | [Fixed](withheld-sidecars.md) for a build after the takedown. If the two overlap, the next command erases the text. |
 | An object without its block table counts as having no rows. | Read `GroupObjects._download_object`. | Already fixed: the table is repaired, or the unpublished object is deleted. |
 | Abandoned copies are never deleted. | Read `index/shuffled/repair.py`. | True. They cost storage, a restart reuses them, and takedowns cover them. |
 | A takedown may miss a version after two killed builds. | Two killed `index` commands, with a merge or a rewrite between them. | Reproduced and [fixed](two-killed-builds.md). |
@@ -33,7 +33,7 @@ A model ran each case with `index`, `remove-copies` and loaders.
 
 | Limit | Result | Verdict |
 |---|---|---|
-| Older indexes keep header tokens. | A new job is [refused](old-index-header-tokens.md), as `tests/token_formats/test_old_headers.py` shows. | Fixed earlier. A resumed job must keep its rows. |
+| Older indexes keep header tokens. | A new job is [refused](old-index-header-tokens.md), as `tests/formats/tokens/test_old_headers.py` shows. | Fixed earlier. A resumed job must keep its rows. |
 | Older indexes keep duplicates. | Only 925260f indexed `a.jsonl` beside `a.jsonl.gz`. A job gets all 400 rows of that index, and a rebuild refuses the directory. | No bug. An index does not record whether its files were selected on purpose, as `--pattern` still allows. |
 | Duplicates under unrelated names are all indexed. | `web (1).jsonl`, `web copy.jsonl` and `web.bak.jsonl` beside `web.jsonl` are refused. `news.jsonl`, `Copy of web.jsonl` and `backup/web.jsonl` are indexed. | No bug. Those rows are in the corpus, which [may repeat a file on purpose](related-files-indexed-twice.md). |
 | A numbered series may be incomplete. | Shards 0 and 2 of 3 are indexed without a message. | No bug. No row of the directory is lost, and downloading some shards of a corpus is ordinary use. |

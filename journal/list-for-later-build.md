@@ -12,4 +12,4 @@ no more succeed, since each can depend on the next.
 
 **Cost.** With a shared location, one read at the start for each later list that the job does not have yet.
 
-**Test.** `test_shared_list_location_does_not_hide_a_list_for_a_later_build` in `tests/index/test_build_sequences.py`.
+**Test.** `test_shared_list_location_does_not_hide_a_list_for_a_later_build` in `tests/index/history/test_build_sequences.py`.

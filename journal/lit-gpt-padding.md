@@ -6,4 +6,4 @@
 - **Fix:** A file whose successor exists is trimmed only for 256 or more `eos_token_id`, since an earlier run
   may have left that successor. `verify` follows the same rule.
 - **Cost:** One read per file that ends in a run.
-- **Test:** `tests/token_formats/test_writers.py`: `test_lit_gpt_file_with_a_successor_keeps_its_tokens`.
+- **Test:** `tests/formats/tokens/test_writers.py`: `test_lit_gpt_file_with_a_successor_keeps_its_tokens`.

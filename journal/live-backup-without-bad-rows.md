@@ -18,5 +18,5 @@ that name therefore lets the job continue. The first remedy was an empty object,
 **Cost.** One listing per resume of a job with bad rows, beside the manifest's read: a request per 1,000 checkpoints. The first
 resume after an upgrade reads the whole log.
 
-**Tests.** In `tests/loader/test_copied_locations.py`: `test_copy_without_the_newest_bad_rows_is_refused`,
+**Tests.** In `tests/checkpoint/test_copied_locations.py`: `test_copy_without_the_newest_bad_rows_is_refused`,
 `test_copy_without_older_bad_rows_is_refused` and `test_only_an_unknown_bad_row_object_makes_a_resume_read_the_whole_log`.

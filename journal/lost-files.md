@@ -17,4 +17,4 @@ argument would also confirm the next deletion.
 
 **Cost.** One confirmation after each deletion that is followed by new rows. Builds read no more than before.
 
-**Test.** `tests/index/test_lost_files.py`, and `move_few_rows` in `tests/promises/rebuilds`.
+**Test.** `tests/index/history/test_lost_files.py`, and `move_few_rows` in `tests/promises/rebuilds`.

@@ -9,4 +9,4 @@ For plain rows in steps of 4, `tracemalloc` gave a peak of 29 MiB, within the bu
 **Attempt.** One `malloc` arena and an `mmap` threshold of 32 KiB lowered 46 MiB only to 43, so free heap is the smaller part.
 A further reserve was not built. It would come from the open blocks, so jobs that fit today would read blocks again, to save about 2% of the default budget.
 
-**Open.** `test_resident_memory_stays_within_max_bytes` in `tests/loader/test_memory_budget.py` is expected to fail.
+**Open.** `test_resident_memory_stays_within_max_bytes` in `tests/reading/test_memory_budget.py` is expected to fail.

@@ -16,4 +16,4 @@ takedown.
 **Cost.** Two locations that index the same appends at different times can no longer name each other. Each append adds
 about 15 bytes to the file table.
 
-**Test.** The last three tests of `tests/index/test_competing_identities.py`.
+**Test.** The last three tests of `tests/index/history/test_competing_identities.py`.

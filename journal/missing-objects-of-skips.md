@@ -9,4 +9,4 @@
 
 **Cost.** One read of the retained checkpoints per expired manifest that a rollback asks for.
 
-**Tests.** The last two of `tests/loader/test_skip_runs.py`
+**Tests.** The last two of `tests/checkpoint/skips/test_skip_runs.py`

@@ -14,4 +14,4 @@ its own copy, in which that node keeps its identity.
 
 **Cost.** Two pickles of the constant per row.
 
-**Test.** `tests/loader/test_result_copies.py::test_the_rows_of_a_step_share_large_constants`.
+**Test.** `tests/transform/test_result_copies.py::test_the_rows_of_a_step_share_large_constants`.

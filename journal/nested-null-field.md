@@ -7,4 +7,4 @@
   too.
 - **Fix:** Each node is validated alone. Types with nulls are also cast node by node.
 - **Cost:** A few more pyarrow calls per nested column and batch.
-- **Test:** `tests/columnar/test_nested_types.py`.
+- **Test:** `tests/formats/columnar/test_nested_types.py`.

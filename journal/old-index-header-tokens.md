@@ -7,4 +7,4 @@
   start of each file, and refuses a known header. A resumed source keeps its rows. Indexing again removes the
   refusal.
 - **Cost:** One read of 64 KiB per file at such a first start.
-- **Test:** `tests/token_formats/test_old_headers.py`.
+- **Test:** `tests/formats/tokens/test_old_headers.py`.

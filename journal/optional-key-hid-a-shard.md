@@ -8,4 +8,4 @@
   with one key.
   A `_` file is also refused if either set of keys contains the other.
 - **Cost:** Metadata with nearly the columns of the corpus needs `--exclude`.
-- **Test:** `tests/index/test_selection.py`: `test_optional_key_does_not_hide_a_shard`.
+- **Test:** `tests/index/selection/test_selection.py`: `test_optional_key_does_not_hide_a_shard`.

@@ -6,4 +6,4 @@
 - **Fix:** The scan compares the sample count and the uncompressed size in a shard's header with the listed
   ones. A shard that differs is damaged and keeps no row; a truncated one still keeps its complete rows.
 - **Cost:** Links to one shard are scanned separately.
-- **Test:** `tests/token_formats/test_writers.py`: `test_mds_shard_that_differs_from_its_listing_is_damaged`.
+- **Test:** `tests/formats/tokens/test_writers.py`: `test_mds_shard_that_differs_from_its_listing_is_damaged`.

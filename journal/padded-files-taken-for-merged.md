@@ -7,5 +7,5 @@
 - **Fix:** A match is confirmed on 64 KiB, and then on 4 MiB.
 - **Cost:** Up to 8 MiB of reads for each file whose first or last 4,096 bytes match, and as much of the other
   file.
-- **Test:** `tests/token_formats/test_writers.py`:
+- **Test:** `tests/formats/tokens/test_writers.py`:
   `test_megatron_files_with_one_prompt_and_padding_are_not_merged`.

@@ -8,4 +8,4 @@
 
 **Fix.** It includes them, `redacted/` and `row-cache/`. `exclusions/` cannot count, since a first launch writes it before its start record.
 
-**Test.** `tests/loader/test_copied_locations.py::test_copy_of_one_directory_is_no_new_job`
+**Test.** `tests/checkpoint/test_copied_locations.py::test_copy_of_one_directory_is_no_new_job`

@@ -6,4 +6,4 @@
 - **Fix:** Every parent below which the path consists of partitions is tested, with and without links
   resolved, also for links inside the data location. Hudi partitions are recognized by their marker file.
 - **Cost:** Four listings per such parent on an object store.
-- **Test:** `tests/index/test_selection.py`: `test_partition_follows_the_log_of_its_table`.
+- **Test:** `tests/index/selection/test_selection.py`: `test_partition_follows_the_log_of_its_table`.

@@ -11,4 +11,4 @@ as dropped.
 
 **Cost.** None.
 
-**Test.** `tests/loader/test_token_checksums.py::test_a_partly_skipped_row_that_loses_all_tokens_is_listed`
+**Test.** `tests/checkpoint/resume/test_token_checksums.py::test_a_partly_skipped_row_that_loses_all_tokens_is_listed`

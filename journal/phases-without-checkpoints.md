@@ -12,4 +12,4 @@ that still exists. For that of worker 0, whose report every checkpoint needs, th
 **Cost.** One call in `next()`, and three integers in a heartbeat. A program that keeps an old batch still keeps the phases after it
 until its next save.
 
-**Tests.** `tests/loader/test_phase_release.py`.
+**Tests.** `tests/runtime/test_phase_release.py`.

@@ -11,4 +11,4 @@ A factory's job without MDS images gets none of the trainer's settings, so its s
 
 **Cost.** A pool process calls all factories at its first image, and not each at its source's first row.
 
-**Tests** in `tests/loader/test_images.py`: `test_a_factory_may_change_which_images_can_be_opened`, and the three that start with `test_the_trainer_may`.
+**Tests** in `tests/transform/test_images.py`: `test_a_factory_may_change_which_images_can_be_opened`, and the three that start with `test_the_trainer_may`.

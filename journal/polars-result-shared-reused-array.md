@@ -6,4 +6,4 @@
 
 **Fix.** Series and data frames are copied through their pickle, at the cost of one serialization per row.
 
-**Test.** `test_a_polars_series_may_wrap_a_reused_array` in `tests/loader/test_result_copies.py`.
+**Test.** `test_a_polars_series_may_wrap_a_reused_array` in `tests/transform/test_result_copies.py`.

@@ -7,4 +7,4 @@ counted those that lay in blocks that were open anyway.
 
 **Fix.** With `prefetch_rows` set, it counts planned rows only while they are read ahead. This costs nothing.
 
-**Test.** `tests/loader/test_prefetch_metric.py`.
+**Test.** `tests/pipeline/test_prefetch_metric.py`.

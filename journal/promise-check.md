@@ -427,7 +427,7 @@ A second reviewer found the changes for seeds 31814 and 1183 sound, and these ga
 | Gap | State |
 |---|---|
 | The program check accepted any later weight, and a premature one with a fractional `epoch_count` and a filter. | It requires the next weight, and no later item of the ended sources. The same 100 programs pass. |
-| Lifecycles passed even if every failed read-ahead raised. | A campaign fails unless a launch continues after one. `tests/loader/test_outages.py` has scripted outages that permit no error. |
+| Lifecycles passed even if every failed read-ahead raised. | A campaign fails unless a launch continues after one. `tests/reading/test_outages.py` has scripted outages that permit no error. |
 | Outage launches omit unpicklable results, whose second read can raise after the store has recovered. | Fixed. The trainer keeps the step, repeats the read after each step that it takes, and raises only if the consumer waited during a whole attempt. The launches have those results again. |
 | `merge_fragments` and the model's `has_rest` merge skipped offsets across token versions. After skips of `[0, 6)` of 8 tokens and `[6, 10)` of 10, neither lists the row as dropped. | Both count the coverage per version. A row is listed unless one version was skipped completely. |
 

@@ -9,4 +9,4 @@ no frame, so its caller counts as blocking unless it names `get_nowait` or `Fals
 
 **Cost.** A fallback after such a wait that raises for a bad row stops the job, unless it uses `from None`.
 
-**Test:** `test_a_queue_timeout_counts_if_another_function_converts_it` in `tests/loader/test_service_errors.py`.
+**Test:** `test_a_queue_timeout_counts_if_another_function_converts_it` in `tests/transform/test_service_errors.py`.

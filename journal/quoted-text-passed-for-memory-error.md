@@ -10,4 +10,4 @@ page with the words "out of memory". So did a `CancelledOrderError`.
 
 **Cost.** A failed allocation that is reported by a plain `ValueError` in other words, and without a cause, looks like bad data, as in 4c9f779.
 
-**Tests.** `test_an_error_that_quotes_decoded_text_makes_the_row_bad` and the next one in `tests/loader/test_error_causes.py`.
+**Tests.** `test_an_error_that_quotes_decoded_text_makes_the_row_bad` and the next one in `tests/transform/test_error_causes.py`.

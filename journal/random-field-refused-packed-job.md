@@ -9,4 +9,4 @@
 **Limit.** A sample that an earlier release stored has only the whole digest. Such a job could not resume in that release either. It needs
 a new `transform_version` once.
 
-**Test.** `tests/loader/test_random_fields.py`.
+**Test.** `tests/order/packing/test_random_fields.py`.

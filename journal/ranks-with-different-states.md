@@ -12,7 +12,7 @@ needs only rank 0's vote, because it starts without the others. If that vote is 
 
 **Cost.** One round trip to the coordinator, for a state that is not the latest.
 
-**Tests.** The two `test_*_before_join_seconds` in `tests/loader/test_checkpoint_leads.py`.
+**Tests.** The two `test_*_before_join_seconds` in `tests/checkpoint/test_checkpoint_leads.py`.
 
 **Still open.** That wait of a `read_only` rank 0 lasts `peer_seconds`. Requiring all votes there too was tried. A valid program whose ranks load one
 state in turn then failed after `join_seconds`. When rank 0 votes, nothing tells that program from one whose other ranks will load no state.

@@ -6,4 +6,4 @@
 
 **Fix.** It divides by the drawn rows. This costs nothing.
 
-**Test.** `test_excluded_rows_count_in_the_rate_test` in `tests/loader/test_good_row_search.py`.
+**Test.** `test_excluded_rows_count_in_the_rate_test` in `tests/transform/test_good_row_search.py`.

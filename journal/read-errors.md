@@ -20,4 +20,4 @@ The pipeline's threads set `timeout_handler`, with which the store's one retry l
 `StepQueue.report_read_timeout` alone decides: `next()` raises if it has waited for a whole timeout, and since before the
 failed attempt. No reader needs code of its own. Permanent errors, such as a missing object, do not pass through this.
 
-`tests/loader/test_outages.py` has each case except known-good rows, which are read in the same thread as local blocks.
+`tests/reading/test_outages.py` has each case except known-good rows, which are read in the same thread as local blocks.

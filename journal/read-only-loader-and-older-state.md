@@ -8,4 +8,4 @@
 
 **Fix.** Every loader defers it to `load_state_dict` or the first batch.
 
-**Test.** `tests/loader/test_state_restarts.py::test_read_only_loader_checks_arguments_against_its_state`
+**Test.** `tests/runtime/test_state_restarts.py::test_read_only_loader_checks_arguments_against_its_state`

@@ -12,4 +12,4 @@ unknown files count as edited ([lost-files.md](lost-files.md)).
 
 **Cost.** Such a rebuild needs a confirmation.
 
-**Test.** The last two tests of `tests/index/test_lost_files.py`.
+**Test.** The last two tests of `tests/index/history/test_lost_files.py`.

@@ -8,5 +8,5 @@
 - **Fix:** Neither answer is known at selection, so neither is guessed. Different formats get a command for each
   side. Uploads of several shards need `--paths-from`.
 - **Cost:** The user decides which files are complete.
-- **Test:** `tests/index/test_selection.py`: `test_partial_copy_in_another_format_has_a_command_for_each_side`,
+- **Test:** `tests/index/selection/test_selection.py`: `test_partial_copy_in_another_format_has_a_command_for_each_side`,
   `test_no_command_combines_the_shards_of_two_uploads`.

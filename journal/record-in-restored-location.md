@@ -9,4 +9,4 @@ that record's number, and could not resume.
 
 **Fix.** It deletes that record.
 
-**Test.** `tests/loader/test_copied_locations.py::test_commit_during_a_restore_leaves_no_record`
+**Test.** `tests/checkpoint/test_copied_locations.py::test_commit_during_a_restore_leaves_no_record`

@@ -10,6 +10,6 @@
   each rank would send a request per shard, and a corpus may repeat a file on purpose.
 - **Cost:** Two reads of 4 KiB per Megatron file, and the first rows of files with related names. On an object
   store, the recommended command cannot tell which upload is the later one.
-- **Test:** `tests/index/test_selection.py`: `test_related_files_with_the_same_rows_are_refused`,
-  `test_pattern_selects_a_cache_file_only_by_its_prefix`; `tests/token_formats/test_writers.py`:
+- **Test:** `tests/index/selection/test_selection.py`: `test_related_files_with_the_same_rows_are_refused`,
+  `test_pattern_selects_a_cache_file_only_by_its_prefix`; `tests/formats/tokens/test_writers.py`:
   `test_merge_of_some_datasets_is_refused_with_a_command`.

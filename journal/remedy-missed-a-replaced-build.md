@@ -8,4 +8,4 @@
 
 **Fix.** Their replaced builds are searched last. That costs one request per source for a build that no other location has.
 
-**Test.** `tests/loader/test_ambiguous_row_ids.py::test_source_with_weight_0_provides_the_replaced_build_of_a_list`
+**Test.** `tests/checkpoint/resume/test_ambiguous_row_ids.py::test_source_with_weight_0_provides_the_replaced_build_of_a_list`

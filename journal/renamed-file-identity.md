@@ -13,4 +13,4 @@ as plausible, the build records a move from it, and marks the file as edited whe
 
 **Cost.** A subset refuses one of two duplicates that gets a third name while the other is deleted.
 
-**Test.** The first three tests of `tests/index/test_competing_identities.py`.
+**Test.** The first three tests of `tests/index/history/test_competing_identities.py`.

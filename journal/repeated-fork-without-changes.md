@@ -12,5 +12,5 @@ exclusions, because a later fork record would discard that rollback. It also rep
 
 **Cost.** Until the fork's first run, a launcher that repeats the command fails while the original is unreachable.
 
-**Tests** in `tests/loader/test_fork.py`: `test_repeated_fork_raises_if_its_original_is_unreadable` and
+**Tests** in `tests/checkpoint/test_fork.py`: `test_repeated_fork_raises_if_its_original_is_unreadable` and
 `test_repeated_fork_omits_no_change_after_a_rollback_of_the_fork`.

@@ -8,5 +8,5 @@
 - **Fix:** The version includes the inode number. FUSE, SMB and similar mounts are excepted, because their
   numbers differ between the machines of a distributed build; there such a replacement is still missed.
 - **Cost:** The first rebuild of an existing index scans all files on a file system again.
-- **Test:** `tests/index/test_changes_during_build.py`:
+- **Test:** `tests/index/building/test_changes_during_build.py`:
   `test_inode_distinguishes_files_with_equal_size_and_times`.

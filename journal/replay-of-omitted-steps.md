@@ -8,4 +8,4 @@
 
 **Fix.** Steps that the selected run omitted get no such definition.
 
-**Test.** `tests/loader/test_skip_filters.py::test_repeated_skip_needs_no_filter_of_a_run_that_omitted_its_steps`
+**Test.** `tests/checkpoint/skips/test_skip_filters.py::test_repeated_skip_needs_no_filter_of_a_run_that_omitted_its_steps`

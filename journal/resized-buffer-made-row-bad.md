@@ -7,4 +7,4 @@ NumPy, `bytearray` and `BytesIO` refuse to resize then. Every attempt follows a 
 
 **Fix.** The result is released once it is copied. Large copies are found by the original's ID alone, and compared as before.
 
-**Test.** `tests/loader/test_result_copies.py::test_a_reused_buffer_may_be_resized`.
+**Test.** `tests/transform/test_result_copies.py::test_a_reused_buffer_may_be_resized`.

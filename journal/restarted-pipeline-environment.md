@@ -6,4 +6,4 @@
 
 **Fix.** Every pipeline process gets the environment, working directory and `sys.path` that the trainer had when it created the loader.
 
-**Test:** `test_restarted_pipeline_has_the_first_environment` in `tests/loader/test_copied_code.py`.
+**Test:** `test_restarted_pipeline_has_the_first_environment` in `tests/transform/test_copied_code.py`.

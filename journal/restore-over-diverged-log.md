@@ -9,4 +9,4 @@
 **Fix.** A commit or expiry must have its predecessor's `writer_id`, and other records of format 4 store it. The copy's hint lies at
 the junction, so the records that a resume already reads there reveal it.
 
-**Test.** `tests/loader/test_copied_locations.py::test_copy_over_another_history_is_refused`
+**Test.** `tests/checkpoint/test_copied_locations.py::test_copy_over_another_history_is_refused`

@@ -17,4 +17,4 @@ A pickle round trip was rejected, because it also loses weak references and fina
 
 **Open.** A constant of many small arrays or instances is still copied for each row.
 
-**Tests.** `tests/loader/test_result_copies.py`.
+**Tests.** `tests/transform/test_result_copies.py`.

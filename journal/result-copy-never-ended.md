@@ -10,4 +10,4 @@ A result referred to a shared object whose `__setstate__` created a helper with 
 
 **Cost.** One dict entry per copy.
 
-**Test.** `tests/loader/test_result_copies.py::test_a_copy_may_create_parts_that_refer_to_it`.
+**Test.** `tests/transform/test_result_copies.py::test_a_copy_may_create_parts_that_refer_to_it`.

@@ -12,4 +12,4 @@ another row's data with `process_count=0`, as on 4c9f779.
 
 Later fixes cover [a dict's view](lazy-results.md) and [an XML element](views-and-native-parts-of-results.md).
 
-**Test.** `tests/loader/test_result_copies.py::test_images_and_read_only_mappings_may_be_reused`.
+**Test.** `tests/transform/test_result_copies.py::test_images_and_read_only_mappings_may_be_reused`.

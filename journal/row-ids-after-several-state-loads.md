@@ -6,4 +6,4 @@
 - **Cause:** A restart discarded only the exclusions of the directly preceding run.
 - **Fix:** It discards those of all the loader's consecutive unused runs.
 - **Cost:** None.
-- **Test:** `tests/loader/test_repeated_state_loads.py`.
+- **Test:** `tests/runtime/test_repeated_state_loads.py`.

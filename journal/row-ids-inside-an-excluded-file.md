@@ -18,4 +18,4 @@ until the source has exclusions for the new build: an unchanged argument shows a
 **Cost.** A start that changes the exclusions of a source with excluded files reads its file table, and so does the first one with plain IDs after an upgrade.
 
 **Tests.** `test_earlier_row_ids_inside_an_excluded_file` and `test_unchanged_row_ids_inside_an_excluded_file_omit_no_other_rows` in
-`tests/loader/test_ambiguous_row_ids.py`.
+`tests/checkpoint/resume/test_ambiguous_row_ids.py`.

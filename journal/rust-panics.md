@@ -7,4 +7,4 @@
 **Fix.** Only `SystemExit`, `KeyboardInterrupt` and `GeneratorExit` do. Cancellations and timeouts that derive from
 `BaseException` are environment errors. A panic that poisons the library also fails the known-good rows. This costs nothing.
 
-**Test.** `test_a_panic_of_a_rust_extension_makes_the_row_bad` in `tests/loader/test_error_causes.py`.
+**Test.** `test_a_panic_of_a_rust_extension_makes_the_row_bad` in `tests/transform/test_error_causes.py`.

@@ -12,4 +12,4 @@ latest position, and the next launch never trained on 160 of 800 rows.
 no other run loads it. Failing the run instead would have missed an exception before the first `next()`.
 
 **Test.** `test_refused_resume_cannot_be_saved` and `test_save_before_a_required_load_cannot_be_resumed` in
-`tests/loader/test_state_restarts.py`
+`tests/runtime/test_state_restarts.py`

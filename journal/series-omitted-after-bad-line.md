@@ -9,5 +9,5 @@
   corpus, and refused otherwise.
 - **Cost:** Files that are no JSON Lines are read further. A valid series costs one read of 512 KiB instead of
   64 KiB.
-- **Test:** `tests/index/test_bad_lines.py`: `test_bad_first_and_last_lines_are_bad_rows`,
+- **Test:** `tests/formats/test_bad_lines.py`: `test_bad_first_and_last_lines_are_bad_rows`,
   `test_largest_shard_without_a_valid_line_does_not_hide_its_series`.

@@ -17,6 +17,6 @@ A model that tested the fix found that a bad row stopped the job if it failed in
 
 **Limit.** A client with a class of its own, no status, no code and no system error in its chain or message still looks like bad data.
 No fix exists: while the fault lasts, every worker observes the same as for a bad row, which must be skipped.
-`test_a_fault_of_an_unknown_client_makes_no_row_bad` in `tests/loader/test_transform_failures.py` is expected to fail.
+`test_a_fault_of_an_unknown_client_makes_no_row_bad` in `tests/transform/test_transform_failures.py` is expected to fail.
 
-**Test.** `tests/loader/test_service_errors.py`. The clients that the test environment lacks are constructed exceptions there.
+**Test.** `tests/transform/test_service_errors.py`. The clients that the test environment lacks are constructed exceptions there.

@@ -6,4 +6,4 @@
 - **Fix:** Such files are read. One without several rows is metadata if it extends a data file's stem and has
   other columns than the corpus.
 - **Cost:** One read per series.
-- **Test:** `tests/index/test_selection.py`: `test_metadata_that_is_named_after_a_shard_is_ignored`.
+- **Test:** `tests/index/selection/test_selection.py`: `test_metadata_that_is_named_after_a_shard_is_ignored`.

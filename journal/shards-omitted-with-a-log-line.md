@@ -10,6 +10,6 @@
   until a readable copy exists. Those names were not checked against the tools.
 - **Cost:** If such a file exists, the first rows of up to 64 others are read. A shard that was hidden on
   purpose with `_` now needs `--exclude`.
-- **Test:** `tests/index/test_selection.py`: `test_shard_with_an_ambiguous_name_is_read`,
+- **Test:** `tests/index/selection/test_selection.py`: `test_shard_with_an_ambiguous_name_is_read`,
   `test_ignored_file_with_the_columns_of_the_corpus_is_refused`,
   `test_shard_that_cannot_be_read_is_refused_until_it_has_a_copy`.

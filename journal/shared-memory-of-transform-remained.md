@@ -9,4 +9,4 @@ A `SharedMemory` that a factory had created stayed in `/dev/shm` after the loade
 
 **Cost.** The fix wraps `multiprocessing.util.spawnv_passfds`, which is undocumented.
 
-**Test.** `tests/loader/test_blocked_transforms.py::test_the_shared_memory_of_a_transform_is_unlinked`.
+**Test.** `tests/transform/test_blocked_transforms.py::test_the_shared_memory_of_a_transform_is_unlinked`.

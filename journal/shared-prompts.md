@@ -52,4 +52,4 @@ A row with only prompts and short values has no text of its own. A copy that gai
 missed: `test_short_question_is_found_with_another_text`. So is a copy that keeps only the prompt:
 `test_erased_system_prompt_is_found_with_another_question`. Matching by the prompt found those, but that is the rule which refused new shards.
 
-**Tests.** `tests/index/test_shared_prompts.py`, `test_cleaned_path_refuses_an_erased_text_with_another_id`.
+**Tests.** `tests/index/keys/test_shared_prompts.py`, `test_cleaned_path_refuses_an_erased_text_with_another_id`.

@@ -11,4 +11,4 @@ to an earlier checkpoint with those steps raised `DamagedCheckpointError`.
 
 **Cost.** None.
 
-**Test.** `tests/loader/test_skip_runs.py::test_a_launch_that_failed_in_its_replay_is_ignored`
+**Test.** `tests/checkpoint/skips/test_skip_runs.py::test_a_launch_that_failed_in_its_replay_is_ignored`

@@ -23,6 +23,6 @@ They cost the rollback two reads for each of those checkpoints, and `next()` a l
 a row after its last checkpoint is stored nowhere, so two histories with different skipped rows leave equal locations. A skip that
 4c9f779 defined has no list either, and does not name the run whose checkpoints would supply one.
 
-**Tests** in `tests/loader/test_images.py`: `test_a_job_of_an_earlier_release_keeps_its_truncated_images`, and the expected failure
+**Tests** in `tests/transform/test_images.py`: `test_a_job_of_an_earlier_release_keeps_its_truncated_images`, and the expected failure
 `test_a_skip_covers_its_rows_if_an_earlier_image_has_become_bad`.
-The checks are tested in `tests/loader/test_skip_bad_rows.py`.
+The checks are tested in `tests/checkpoint/skips/test_skip_bad_rows.py`.

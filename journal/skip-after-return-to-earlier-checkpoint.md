@@ -12,4 +12,4 @@ their rows differ.
 
 **Cost.** Such a skip needs `--run-number`.
 
-**Test.** `tests/loader/test_skip_runs.py::test_a_return_to_a_checkpoint_before_the_steps_needs_a_run_number`
+**Test.** `tests/checkpoint/skips/test_skip_runs.py::test_a_return_to_a_checkpoint_before_the_steps_needs_a_run_number`

@@ -12,4 +12,4 @@ was killed. A skip then took the first run's rows, and 2 of the 16 last delivere
 
 **Cost.** Such a skip needs `--run-number`.
 
-**Test.** `tests/loader/test_skip_runs.py::test_a_run_that_saved_without_a_step_has_another_order`, and the next one
+**Test.** `tests/checkpoint/skips/test_skip_runs.py::test_a_run_that_saved_without_a_step_has_another_order`, and the next one

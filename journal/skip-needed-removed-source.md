@@ -11,4 +11,4 @@ lack of that source. No release had this bug.
 
 **Cost.** None.
 
-**Test.** `tests/loader/test_skip_runs.py::test_the_replay_needs_no_source_that_the_last_run_had_removed`
+**Test.** `tests/checkpoint/skips/test_skip_runs.py::test_the_replay_needs_no_source_that_the_last_run_had_removed`

@@ -24,4 +24,4 @@ killed run by the age of its snapshot would depend on clocks and on the store's 
 **Cost.** One read per run at a rollback, one more heartbeat per worker, and one more snapshot after an error. After a
 change of settings, a run that was killed within seconds of the skipped steps, or before their end, can need the option.
 
-**Test.** `tests/loader/test_skip_runs.py`
+**Test.** `tests/checkpoint/skips/test_skip_runs.py`

@@ -12,4 +12,4 @@ the fork. The spike's rows were delivered, and other good rows were withheld.
 
 **Cost.** `fork` reads the status snapshot of each run since the checkpoint.
 
-**Test.** `tests/loader/test_fork.py::test_skip_on_a_fork_of_steps_that_the_original_delivered_in_another_order`
+**Test.** `tests/checkpoint/test_fork.py::test_skip_on_a_fork_of_steps_that_the_original_delivered_in_another_order`

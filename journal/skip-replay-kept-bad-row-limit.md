@@ -11,4 +11,4 @@ the same error, with the old limit.
 
 **Cost.** None.
 
-**Test.** `tests/loader/test_skip_runs.py::test_the_replay_uses_a_raised_bad_row_limit`
+**Test.** `tests/checkpoint/skips/test_skip_runs.py::test_the_replay_uses_a_raised_bad_row_limit`

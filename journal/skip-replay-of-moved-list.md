@@ -8,4 +8,4 @@
 
 **Fix.** The replay takes each list, by its checksum, from the location that the job has for it now.
 
-**Test.** `tests/loader/test_skip_sources.py::test_replay_follows_a_compiled_list_that_has_moved`.
+**Test.** `tests/checkpoint/skips/test_skip_sources.py::test_replay_follows_a_compiled_list_that_has_moved`.

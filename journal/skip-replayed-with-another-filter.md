@@ -23,4 +23,4 @@ before that. Withholding the planner's confirmations instead was rejected: a sin
 **Cost.** The first batch of a resume with a new function waits for rank 0 to transform the sample, and for one write. If that write fails, the run raises.
 Other runs are unchanged.
 
-**Test.** `tests/loader/test_skip_filters.py`.
+**Test.** `tests/checkpoint/skips/test_skip_filters.py`.

@@ -15,5 +15,5 @@ row IDs takes 1.5 MiB, so without the limit rank 0 would send 1.5 GiB at each st
 **Later steps.** A row can also move to a step after the skip, so the check lasts for the whole run. One vectorized search per step finds the candidates.
 Comparing each step with the step log was the alternative, but only the coordinator has the log, and a static step does not wait for it.
 
-**Tests.** In `tests/loader/test_skip_bad_rows.py`: `test_rebalance_cannot_hide_a_skipped_row_on_another_rank`,
+**Tests.** In `tests/checkpoint/skips/test_skip_bad_rows.py`: `test_rebalance_cannot_hide_a_skipped_row_on_another_rank`,
 `test_rebalance_delivers_no_row_of_a_large_skip` and `test_later_bad_rows_move_no_row_of_a_logged_skip_to_a_later_step`.

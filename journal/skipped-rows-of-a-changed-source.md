@@ -13,4 +13,4 @@ refused, unless it has `allow_repeated_rows`.
 
 **Cost.** Such a source keeps its name until the skip has passed.
 
-**Test.** `tests/loader/test_skip_sources.py`
+**Test.** `tests/checkpoint/skips/test_skip_sources.py`

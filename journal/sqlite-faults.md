@@ -2,7 +2,7 @@
 
 A model that tested transforms found this with real loaders.
 `sqlite3.OperationalError` counted as an error of the row. Its error code now decides.
-`tests/loader/test_transform_failures.py` shows it.
+`tests/transform/test_transform_failures.py` shows it.
 
 A model that tested the core then injected `EIO` into page reads, and 99 good rows were listed as bad. SQLite reports that as a corrupt
 database, so `CORRUPT` and `NOTADB` count as faults too (`test_an_unreadable_page_of_a_database_makes_no_row_bad`).

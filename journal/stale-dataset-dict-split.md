@@ -6,4 +6,4 @@
 - **Fix:** It is a manifest: a saved dataset in a subdirectory that it omits is ignored. A `Dataset` and a
   `DatasetDict` in one directory are refused, since either may be the later one.
 - **Cost:** One more read per `DatasetDict`.
-- **Test:** `tests/index/test_selection.py`: `test_split_that_a_dataset_dict_no_longer_lists_is_ignored`.
+- **Test:** `tests/index/selection/test_selection.py`: `test_split_that_a_dataset_dict_no_longer_lists_is_ignored`.

@@ -19,4 +19,4 @@ Members are now restored by value.
 **Cost.** An attribute that cannot be pickled now has the effect of any other such part, instead of being dropped.
 `test_array_subclass_may_have_an_unused_lock` is expected to fail.
 
-**Tests.** `tests/loader/test_copied_state.py`
+**Tests.** `tests/transform/test_copied_state.py`

@@ -6,5 +6,5 @@
 - **Cause:** The search for unreadable shards included the files that a manifest had superseded.
 - **Fix:** No check for omitted shards sees those files.
 - **Cost:** None.
-- **Test:** `tests/index/test_selection.py`: `test_file_that_a_manifest_omits_needs_no_readable_copy`.
-  `tests/token_formats/test_writers.py`: `test_compressed_mds_shard_of_an_earlier_run_is_ignored`.
+- **Test:** `tests/index/selection/test_selection.py`: `test_file_that_a_manifest_omits_needs_no_readable_copy`.
+  `tests/formats/tokens/test_writers.py`: `test_compressed_mds_shard_of_an_earlier_run_is_ignored`.

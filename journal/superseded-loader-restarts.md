@@ -11,4 +11,4 @@
 the check atomic. A loader whose first run was refused has no record, and is still a new launch. A state that the location
 refuses no longer keeps a valid one from loading.
 
-**Test.** `tests/loader/test_state_restarts.py::test_superseded_loader_cannot_restart`
+**Test.** `tests/runtime/test_state_restarts.py::test_superseded_loader_cannot_restart`

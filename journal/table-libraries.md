@@ -33,6 +33,6 @@ and DuckLake was not recognized.
 0.2 indexed an append-only Hudi or Paimon table correctly, and those now need `--paths-from`. So does an unchanged Paimon partition,
 whose refusal was a known issue and is now the contract: without the manifests, it cannot be told from an overwritten one.
 
-**Tests.** `tests/index/test_tables.py` uses tables that deltalake 1.8.0 and pyiceberg 0.12.0 write. Deletion vectors, V2 checkpoints
+**Tests.** `tests/index/selection/test_tables.py` uses tables that deltalake 1.8.0 and pyiceberg 0.12.0 write. Deletion vectors, V2 checkpoints
 and clones are added to such a log by hand. The refused formats have only their documented names there; one table of pypaimon was
 checked once, at its root, a partition and a bucket.

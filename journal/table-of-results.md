@@ -2,4 +2,4 @@
 
 A model that tested transforms found this with real loaders.
 `len` counts a table's rows, but iteration yields its columns. Results with `columns` are now refused.
-`tests/loader/test_transform_failures.py` shows it.
+`tests/transform/test_transform_failures.py` shows it.

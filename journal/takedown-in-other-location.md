@@ -14,4 +14,4 @@ location's list, so a distributed build checks too.
 **Cost.** A few more reads of `previous_index`. The earlier builds of the new location still need a takedown of their
 own for the edited version.
 
-**Test.** `test_takedown_is_checked_against_the_edits_of_the_other_location` in `tests/index/test_build_sequences.py`.
+**Test.** `test_takedown_is_checked_against_the_edits_of_the_other_location` in `tests/index/history/test_build_sequences.py`.

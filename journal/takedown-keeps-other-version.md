@@ -14,4 +14,4 @@ an option, `checked_paths`. Files without keys are still compared by their copie
 
 **Cost.** A takedown reads the keys of the files in which builds differ, and after a match those of the whole named build.
 
-**Tests.** `test_takedown_*` in `tests/index/test_row_keys.py`.
+**Tests.** `test_takedown_*` in `tests/index/keys/test_row_keys.py`.

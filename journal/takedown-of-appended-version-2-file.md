@@ -11,4 +11,4 @@ delivered it.
 
 **Cost.** Such a takedown reads the original, so it needs access to the data location.
 
-**Test.** `test_takedown_follows_an_append_between_builds_of_version_2` in `tests/index/test_build_sequences.py`.
+**Test.** `test_takedown_follows_an_append_between_builds_of_version_2` in `tests/index/history/test_build_sequences.py`.

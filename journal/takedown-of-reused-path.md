@@ -12,4 +12,4 @@ it get row IDs to exclude.
 
 **Cost.** The report lists each of those row IDs.
 
-**Test.** `test_fingerprint_selects_one_of_the_files_that_had_a_path` in `tests/index/test_build_sequences.py`.
+**Test.** `test_fingerprint_selects_one_of_the_files_that_had_a_path` in `tests/index/history/test_build_sequences.py`.

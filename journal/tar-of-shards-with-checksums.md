@@ -5,4 +5,4 @@
 - **Cause:** Any member of an unknown type showed that its sample was no shard.
 - **Fix:** Checksum files do not count. A shard with a `.json` of its own name still equals a valid sample.
 - **Cost:** A WebDataset whose samples have only a data file and its checksum is refused.
-- **Test:** `tests/token_formats/test_tar_shards.py`: `test_archive_of_shards_is_refused`.
+- **Test:** `tests/formats/tokens/test_tar_shards.py`: `test_archive_of_shards_is_refused`.

@@ -6,4 +6,4 @@
 - **Fix:** A sample of only data files is refused if they form a numbered series or are the whole archive. A
   `.json` or `.json.gz` member is a shard if it has consecutive valid lines.
 - **Cost:** The first lines of samples that have only JSON members are parsed.
-- **Test:** `tests/token_formats/test_tar_shards.py`: `test_archive_of_shards_is_refused`.
+- **Test:** `tests/formats/tokens/test_tar_shards.py`: `test_archive_of_shards_is_refused`.

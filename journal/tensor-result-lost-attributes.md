@@ -10,4 +10,4 @@ With `process_count=0`, a leaf with `requires_grad` was no leaf. 4c9f779 deliver
 
 **Cost.** One more PyTorch call per tensor.
 
-**Test.** `tests/loader/test_result_copies.py::test_a_tensor_keeps_its_class_and_attributes`.
+**Test.** `tests/transform/test_result_copies.py::test_a_tensor_keeps_its_class_and_attributes`.

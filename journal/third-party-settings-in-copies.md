@@ -8,4 +8,4 @@ one of those settings, which are in native memory. Seven were function addresses
 
 Only the trainer itself has all settings, so `process_count=0` or a factory remains the remedy.
 
-**Test,** expected to fail: `test_a_setting_that_affects_no_sample_row_applies` in `tests/loader/test_plain_callables.py`.
+**Test,** expected to fail: `test_a_setting_that_affects_no_sample_row_applies` in `tests/transform/test_plain_callables.py`.

@@ -15,4 +15,4 @@ works on checkpoints and skips of earlier releases too.
 checkpoint of format 2 or 3 cannot show that the tokens are equal once one of its fields is removed or has other values.
 Those rows are still dropped and listed.
 
-**Test.** `tests/loader/test_token_checksums.py`
+**Test.** `tests/checkpoint/resume/test_token_checksums.py`

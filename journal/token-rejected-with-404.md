@@ -8,4 +8,4 @@
 - **First attempt:** it probed only the first file, at any size. Once that file was deleted, the token was sent again. A model that
   tested the clients also found that a redirect to a login page then passed for the file, and valid credentials were dropped.
 - **Cost:** for public data or a deleted first file, opening the index reads the file table and sends up to 34 more requests.
-- **Test:** `tests/index/test_data_credentials.py`.
+- **Test:** `tests/index/reading/test_data_credentials.py`.

@@ -16,5 +16,5 @@ At first any assigned global had that effect. A model that tested the fix got 96
 **Open.** The search follows no class or module, so a reference behind one still leads to the original, as does the trainer's own.
 A reference count cannot tell a harmless reference from those. Copying nothing would expose every `collate` to a `padding_side` that the trainer changes for generation.
 
-**Tests,** in `tests/loader/test_shared_tokenizer.py`: `test_helper_sees_the_assignment_of_a_function_with_a_tokenizer`, and the expected
+**Tests,** in `tests/transform/test_shared_tokenizer.py`: `test_helper_sees_the_assignment_of_a_function_with_a_tokenizer`, and the expected
 failure `test_owner_of_a_tokenizer_is_the_same_object_behind_a_class`.

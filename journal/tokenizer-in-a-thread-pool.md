@@ -9,4 +9,4 @@
 
 **Cost.** One tokenizer per thread.
 
-**Test.** `test_the_threads_of_a_pool_may_call_one_tokenizer` in `tests/loader/test_transform_threads.py`.
+**Test.** `test_the_threads_of_a_pool_may_call_one_tokenizer` in `tests/transform/test_transform_threads.py`.

@@ -12,4 +12,4 @@ because they avoid waiting.
 **Cost.** The loader replaces up to five methods of `transformers` classes. The training thread can wait for one call of
 `collate`. A tokenizer that is not copied sees the trainer's assignments, such as `padding_side`.
 
-**Test.** `test_collate_may_reach_the_trainers_tokenizer_in_any_way` in `tests/loader/test_transform_threads.py`.
+**Test.** `test_collate_may_reach_the_trainers_tokenizer_in_any_way` in `tests/transform/test_transform_threads.py`.

@@ -8,4 +8,4 @@
 **Fix.** They raise `TransformError`, which names `process_count=2`. Moving the pool's calls to another thread would have made the
 modes agree, but by losing those rows in all of them.
 
-**Test.** `tests/loader/test_transform_failures.py::test_a_row_that_needs_the_main_thread_is_not_bad`.
+**Test.** `tests/transform/test_transform_failures.py::test_a_row_that_needs_the_main_thread_is_not_bad`.

@@ -12,4 +12,4 @@ A pickle of over 16 MiB now moves to an unnamed temporary file, and stays in mem
 
 **Cost.** That memory or disk space.
 
-**Test.** `tests/loader/test_transform_factory.py::test_a_restarted_pipeline_has_the_arguments_of_the_constructor`, and the next one.
+**Test.** `tests/transform/test_transform_factory.py::test_a_restarted_pipeline_has_the_arguments_of_the_constructor`, and the next one.

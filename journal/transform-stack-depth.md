@@ -13,4 +13,4 @@ The trainer confirms every failure of a plain callable. Any limit that differs b
 **Stored jobs.** With `process_count=2`, all 8 checkpoints of an epoch of 4c9f779 resumed on two workers with each row delivered
 or listed once, although 27 of 400 rows had changed their verdict.
 
-**Tests.** `test_the_same_rows_reach_the_recursion_limit` and the next one in `tests/loader/test_transform_threads.py`.
+**Tests.** `test_the_same_rows_reach_the_recursion_limit` and the next one in `tests/transform/test_transform_threads.py`.

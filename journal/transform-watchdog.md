@@ -18,6 +18,6 @@ or for a lock if another thread runs the loop.
 
 **Cost.** One more process while a transform runs in the trainer, on Linux. The worker ends with SIGKILL and no exception.
 
-**Tests.** `test_only_a_call_that_holds_the_trainers_gil_kills_it` and the next three in `tests/loader/test_blocked_transforms.py`.
+**Tests.** `test_only_a_call_that_holds_the_trainers_gil_kills_it` and the next three in `tests/transform/test_blocked_transforms.py`.
 Each of five mutations of the watchdog's condition fails one of them: never kill, always kill, kill only a computing call, ignore the
 main thread, and ignore its wait for a lock.

@@ -7,4 +7,4 @@ Of 569 failures, 28 counted as environment errors: Matroska and WebM files that 
 
 **Fix.** That error makes the row bad if FFmpeg reports a premature end of its standard input, or PyAV read a file object without a name. For a path, it equals a disk's fault and still raises.
 
-**Test:** `test_ffmpeg_reports_truncated_media_as_an_io_error` in `tests/loader/test_service_errors.py` repeats the recorded errors.
+**Test:** `test_ffmpeg_reports_truncated_media_as_an_io_error` in `tests/transform/test_service_errors.py` repeats the recorded errors.

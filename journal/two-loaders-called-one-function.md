@@ -19,4 +19,4 @@ delayed every validation pass by that much. And a validation loader with `world_
 loaders that wait for separate pools of buffers. A ring of over eight buffers behind `torch.from_numpy` is not recognized before it is
 reused, as [for one loader](collate-reused-its-buffer.md), and another loader's reuse raises no error.
 
-**Tests.** `tests/loader/test_shared_functions.py`, and the expected failure `test_second_loader_spares_the_batches_in_a_long_ring` in `tests/loader/test_collate_buffers.py`.
+**Tests.** `tests/transform/test_shared_functions.py`, and the expected failure `test_second_loader_spares_the_batches_in_a_long_ring` in `tests/pipeline/test_collate_buffers.py`.

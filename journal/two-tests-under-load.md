@@ -9,4 +9,4 @@
 
 The first also showed a wrong message. Replica 0 reported that replica 1 had "exited without closing the loader", although that one had
 ended its session after a timeout. The coordinator now tells the two apart. The test is
-`tests/loader/test_checkpoint_leads.py::test_rank_that_timed_out_is_not_reported_as_exited`.
+`tests/checkpoint/test_checkpoint_leads.py::test_rank_that_timed_out_is_not_reported_as_exited`.

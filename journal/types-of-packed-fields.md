@@ -13,4 +13,4 @@ type, which is `int64` for a list.
 
 **Cost.** A minimum and a maximum per row, only where those two types meet.
 
-**Test.** `tests/loader/test_field_types.py`
+**Test.** `tests/order/packing/test_field_types.py`

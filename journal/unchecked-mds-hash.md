@@ -9,5 +9,5 @@
   has changed. Otherwise, a shard that a copy had kept as damaged stayed so after that entry was corrected.
 - **Cost:** an uncompressed shard with a hash is read twice. Holding it in memory was rejected, because it can have 4 GiB.
   The first rebuild of an earlier index scans its MDS shards again.
-- **Test:** `tests/token_formats/test_writers.py`: `test_mds_shard_with_another_hash_is_damaged` and
+- **Test:** `tests/formats/tokens/test_writers.py`: `test_mds_shard_with_another_hash_is_damaged` and
   `test_rebuild_compares_an_unchanged_mds_shard_with_a_changed_listing`.

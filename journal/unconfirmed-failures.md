@@ -21,4 +21,4 @@ every 1,000, the median checkpoint took 1.26-1.33 s instead of 0.98-1.18 s, in t
 an unconfirmed failure waits until no confirmation is pending in the whole job. Today their rate halves with each doubling of the run's length.
 At a constant rate, 1,024 workers with slow calls might never reach that state. That size was not run.
 
-**Test,** expected to fail: `test_a_row_that_fails_on_one_worker_only_is_not_listed` in `tests/loader/test_transform_failures.py`.
+**Test,** expected to fail: `test_a_row_that_fails_on_one_worker_only_is_not_listed` in `tests/transform/test_transform_failures.py`.

@@ -13,4 +13,4 @@ missing one.
 
 **Cost.** New data at a consumed file's URL needs `allow_repeated_rows=True`.
 
-**Test.** The tests of consumed files and of the missing table in `tests/loader/test_related_sources.py`.
+**Test.** The tests of consumed files and of the missing table in `tests/checkpoint/resume/test_related_sources.py`.

@@ -8,5 +8,5 @@
 - **Fix:** The search includes the first two lines whole. A zstd file that is larger than an empty frame and gives
   no line is refused.
 - **Cost:** Selection holds two whole lines of a file in memory.
-- **Test:** `tests/index/test_bad_lines.py`: `test_shard_of_long_undecodable_rows_is_damaged`,
+- **Test:** `tests/formats/test_bad_lines.py`: `test_shard_of_long_undecodable_rows_is_damaged`,
   `test_zstd_file_that_ends_in_its_first_block_is_refused`.

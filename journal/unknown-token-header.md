@@ -11,4 +11,4 @@
 - **No complete fix exists:** the `uint16` header `[3, 50257]` followed by 64 tokens has the same bytes as 66 tokens without a
   header. With equal bytes, names and options, a reader gives both the same result, which is wrong for one. Refusing both
   would refuse every file without a header. It is therefore an assumption of the guarantees that a flat file has only tokens.
-- **Tests:** `test_unknown_header_with_a_name_or_a_token_count_is_refused` in `tests/token_formats/test_writers.py`.
+- **Tests:** `test_unknown_header_with_a_name_or_a_token_count_is_refused` in `tests/formats/tokens/test_writers.py`.

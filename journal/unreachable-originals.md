@@ -12,5 +12,5 @@ waits only while requests make progress: until a retry timeout, or for `request_
 request. A short job can thus end with a warning before a very long listing has finished. A denied request proves no
 absence, and remains a warning.
 
-**Test.** `tests/index/test_originals.py::test_deleted_bucket_fails_the_job`, `test_broken_link_fails_the_job` and
+**Test.** `tests/index/reading/test_originals.py::test_deleted_bucket_fails_the_job`, `test_broken_link_fails_the_job` and
 `test_outage_neither_stops_nor_blocks_the_job`

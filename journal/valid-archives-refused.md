@@ -8,5 +8,5 @@
 - **Fix:** A selected directory with the archive's stem is its copy. A shard with a numbered predecessor is checked
   like one with several samples.
 - **Cost:** As for any other copy, a partly unpacked directory is not noticed.
-- **Test:** `tests/index/test_selection.py`: `test_archive_beside_its_unpacked_directory_is_ignored`.
-  `tests/token_formats/test_tar_shards.py`: `test_last_shard_of_a_series_may_have_one_sample`.
+- **Test:** `tests/index/selection/test_selection.py`: `test_archive_beside_its_unpacked_directory_is_ignored`.
+  `tests/formats/tokens/test_tar_shards.py`: `test_last_shard_of_a_series_may_have_one_sample`.

@@ -11,5 +11,5 @@
 
 Views of a reused buffer are copied separately. [Iterators](lazy-results.md) have their own entry.
 
-**Tests** in `tests/loader/test_result_copies.py`: `test_array_views_keep_their_layout`, `test_a_string_keeps_its_attributes`
+**Tests** in `tests/transform/test_result_copies.py`: `test_array_views_keep_their_layout`, `test_a_string_keeps_its_attributes`
 and `test_a_new_xml_element_may_hold_a_reused_one`.

@@ -10,4 +10,4 @@ reports as proof of progress was rejected: progress also shows that the rank's e
 
 **Cost.** One thread per pipeline, which wakes twice a second.
 
-**Test.** `test_every_queued_step_can_be_saved_during_a_blocked_call` in `tests/loader/test_blocked_transforms.py`.
+**Test.** `test_every_queued_step_can_be_saved_during_a_blocked_call` in `tests/transform/test_blocked_transforms.py`.

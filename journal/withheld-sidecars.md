@@ -17,4 +17,4 @@ manual says to repeat the takedown if that build is interrupted. Neither affects
 
 **Cost.** A withheld file is read by each of its group's copy tasks, of which there are up to 64. A restarted build scans it again.
 
-**Test.** `tests/index/test_withheld_sidecars.py`.
+**Test.** `tests/index/deletion/test_withheld_sidecars.py`.

@@ -10,4 +10,4 @@
 | `pyarrow.Tensor` | `deepcopy` raises. | It is rebuilt from a copy of its array. |
 | A `ctypes` array | Its class has no module name, so a check raised, and the original was kept. | The check accepts that. |
 
-**Test.** `tests/loader/test_result_copies.py::test_other_new_wrappers_may_hold_a_reused_array`.
+**Test.** `tests/transform/test_result_copies.py::test_other_new_wrappers_may_hold_a_reused_array`.

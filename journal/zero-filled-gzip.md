@@ -6,4 +6,4 @@
 - **Fix:** Trailing zeros are inflated only if the first 16 of them complete the member. WebDataset shards use
   the same reader.
 - **Cost:** One read of 512 bytes per gzip file.
-- **Test:** `tests/index/test_bad_lines.py`: `test_zero_filled_gzip_file_has_the_rows_of_its_received_bytes`.
+- **Test:** `tests/formats/test_bad_lines.py`: `test_zero_filled_gzip_file_has_the_rows_of_its_received_bytes`.

@@ -8,4 +8,4 @@
   remain undetectable.
 - **Cost:** An archive with a larger record of another size, as from `tar -b 126`, can be refused. The message
   has the size to truncate it to.
-- **Test:** `tests/token_formats/test_tar_shards.py`: `test_zero_filled_shard_keeps_only_received_samples`.
+- **Test:** `tests/formats/tokens/test_tar_shards.py`: `test_zero_filled_shard_keeps_only_received_samples`.

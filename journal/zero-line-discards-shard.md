@@ -7,5 +7,5 @@
   line boundaries at both ends. Other lines with zeros are bad rows. The scan continues after a hole, which
   becomes one bad row.
 - **Cost:** None.
-- **Test:** `tests/index/test_bad_lines.py`: the kinds with zeros, and
+- **Test:** `tests/formats/test_bad_lines.py`: the kinds with zeros, and
   `test_rows_between_the_holes_of_a_segmented_download_are_kept`.

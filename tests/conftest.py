@@ -1,4 +1,4 @@
-"""Fixtures for all tests: a real MinIO server and a fault-injecting proxy in front of it."""
+"""Fixtures for all tests: a small corpus, a real MinIO server, and a proxy that injects faults."""
 
 import os
 
@@ -10,6 +10,7 @@ from exactstream.runtime.launch import setup as launch
 from exactstream.storage.throttle import set_worker_count
 from tests.support.fault_proxy import run_fault_proxy
 from tests.support.hub_server import run_hub_server
+from tests.support.loader_jobs import create_corpus
 from tests.support.minio import run_minio_server
 
 CLOUD_PREFIXES = ("AWS_", "GOOGLE_", "AZURE_")
@@ -121,3 +122,18 @@ def hub(monkeypatch):
     with run_hub_server() as (server, variables):
         set_environment(monkeypatch, variables)
         yield server
+
+
+@pytest.fixture(scope="session")
+def index_location(tmp_path_factory):
+    """600 rows, of which those with an ID divisible by 50 fail to decode."""
+    return create_corpus(tmp_path_factory.mktemp("corpus"), 600, bad_ids=range(0, 600, 50))
+
+
+@pytest.fixture
+def arguments(index_location, tmp_path):
+    return {
+        "index_location": index_location,
+        "global_batch_size": 16,
+        "checkpoint_location": tmp_path / "checkpoints",
+    }

@@ -11,8 +11,8 @@ import pytest
 from exactstream import Loader, Source, build_index
 from exactstream.cli import main
 from exactstream.errors import DataError
+from tests.formats.tokens.files import write_tar
 from tests.support.consume_job import TRANSFORM, ConsumeJob
-from tests.token_formats.files import write_tar
 
 FILTER, NEW_TRANSFORM = f"{__name__}:keep_most_rows", f"{__name__}:tokenize_in_upper_case"
 

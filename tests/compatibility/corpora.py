@@ -18,6 +18,7 @@ from exactstream import TokenFileOptions, build_index
 from exactstream.formats import jsonl_gzip
 from exactstream.index.building import publish
 from exactstream.index.shuffled import groups
+from tests.formats.tokens import files as token_formats
 from tests.support.columnar_files import write_arrow
 from tests.support.jsonl_files import (
     SKIPPABLE_FRAME,
@@ -26,7 +27,6 @@ from tests.support.jsonl_files import (
     encode_rows,
     generate_rows,
 )
-from tests.token_formats import files as token_formats
 
 
 def write_plain_corpus(directory):

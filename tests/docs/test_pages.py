@@ -16,7 +16,7 @@ import exactstream
 from exactstream import build_index
 from exactstream.storage import open_store
 from exactstream.testing.corpus import generate_corpus
-from tests.token_formats.files import generate_documents, write_mds, write_megatron
+from tests.formats.tokens.files import generate_documents, write_mds, write_megatron
 
 REPOSITORY = Path(__file__).parents[2]
 PAGES = sorted(

@@ -14,7 +14,7 @@ from exactstream.checkpoint.status import read_run_status
 from exactstream.elastic.transport.network import ElasticNetwork
 from exactstream.errors import DataError, GroupError
 from exactstream.exchange import peers
-from tests.index.test_originals import create_index
+from tests.index.reading.test_originals import create_index
 from tests.support.balanced_jobs import get_row_length
 from tests.support.loader_jobs import wait_until
 

@@ -23,7 +23,7 @@ from exactstream import (
 )
 from exactstream.errors import DataError, StorageError, TransformError
 from exactstream.storage import open_store
-from tests.loader.test_outages import INDEX_READS, RETRY_TIMEOUT_SECONDS, inject_outage
+from tests.reading.test_outages import INDEX_READS, RETRY_TIMEOUT_SECONDS, inject_outage
 from tests.storage.test_timeouts import SHORT_TIMEOUTS
 from tests.support.loader_jobs import create_corpus, wait_until
 

@@ -13,7 +13,7 @@ from exactstream import Loader, Source, build_index, roll_back_to_checkpoint
 from exactstream.errors import ConfigurationError, DataError
 from exactstream.index import open_index
 from tests.compatibility import jobs
-from tests.index.test_remote import upload_files
+from tests.index.reading.test_remote import upload_files
 from tests.support.jsonl_files import compress_zstd, encode_rows, generate_rows, write_files
 from tests.support.loader_jobs import run_ranks
 from tests.support.progress import save_progress

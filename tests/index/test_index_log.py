@@ -12,7 +12,7 @@ from exactstream import remove_copies
 from exactstream.cli import main
 from exactstream.errors import CoordinationError, DataError, StorageError
 from exactstream.index import open_index
-from tests.index.test_build_sequences import convert_to_version
+from tests.index.history.test_build_sequences import convert_to_version
 from tests.support.marker_search import find_markers
 from tests.support.rebuilds import (
     inject_call,

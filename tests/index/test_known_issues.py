@@ -11,9 +11,9 @@ from exactstream.errors import ConfigurationError, DataError
 from exactstream.storage import open_store
 from exactstream.storage.posix.store import PosixStore
 from exactstream.storage.unlisted_objects import clean_remnants
-from tests.index.test_erased_rows import build_version_2
-from tests.index.test_row_keys import write_rows
-from tests.index.test_shared_prompts import (
+from tests.index.deletion.test_erased_rows import build_version_2
+from tests.index.keys.test_row_keys import write_rows
+from tests.index.keys.test_shared_prompts import (
     check_erased_copy,
     create_many_shot_rows,
     create_questions,

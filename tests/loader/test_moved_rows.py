@@ -19,9 +19,9 @@ from exactstream import Source, build_index, list_checkpoints, roll_back_to_chec
 from exactstream.errors import ConfigurationError, DataError
 from exactstream.index import open_index
 from exactstream.takedown import IncompleteTakedownError, remove_copies
-from tests.loader.test_row_identity import STORED_CORPORA, run_job
+from tests.checkpoint.resume.test_row_identity import STORED_CORPORA, run_job
+from tests.formats.tokens.files import write_mds, write_megatron, write_tar
 from tests.support.rebuilds import build_and_confirm
-from tests.token_formats.files import write_mds, write_megatron, write_tar
 
 ROW_COUNT = 1500
 # These tests are about the moves that a build finds, which no confirmation clears.

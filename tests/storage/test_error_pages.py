@@ -11,7 +11,7 @@ import pytest
 from exactstream import Loader, LoaderOptions, StorageOptions, build_index
 from exactstream.errors import CheckpointError, ConfigurationError, StorageError
 from exactstream.storage import ObjectChangedError, open_store
-from tests.index import layouts
+from tests.index.selection import layouts
 from tests.storage.test_error_text import OBJECT_HEADERS, create_options, run_scripted_server
 from tests.storage.test_moved_corpus import copy_objects
 from tests.storage.test_redirects import PAGE, create_redirector, run_gateway

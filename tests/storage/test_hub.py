@@ -8,7 +8,7 @@ import pytest
 from exactstream import Loader, StorageOptions, build_index
 from exactstream.errors import ConfigurationError, StorageError
 from exactstream.storage import open_store
-from tests.index.test_layouts import read_ids
+from tests.index.selection.test_layouts import read_ids
 from tests.support.hub_server import REPOSITORY_URL, TOKEN
 from tests.support.jsonl_files import encode_rows
 

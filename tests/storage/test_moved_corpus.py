@@ -14,7 +14,7 @@ from exactstream import (
 )
 from exactstream.index import open_index
 from exactstream.storage import open_store
-from tests.index.test_originals import count_rows, create_index
+from tests.index.reading.test_originals import count_rows, create_index
 from tests.storage.test_redirects import serve_files
 from tests.support.credential_server import run_http_server
 from tests.support.loader_jobs import create_corpus
