@@ -116,3 +116,21 @@ def test_shorter_row_with_the_bytes_of_a_skipped_one_is_listed(tmp_path, argumen
     )
     rows = iterate_bad_rows(arguments["checkpoint_location"])
     assert [(row.row_id, row.stage) for row in rows] == [(4, "dropped")]
+
+
+def test_row_ids_name_the_first_rows_after_one_whose_middle_is_skipped(arguments):
+    """That row is two fragments of one sequence."""
+    arguments |= {
+        "transform": lambda row: [row["id"]] * 12,
+        "packing": PackingOptions(4, None, split_documents=False),
+        "global_batch_size": 1,
+        "split_count": 2,
+    }
+    _, checkpoint = run_steps(arguments, 0)
+    run_steps(arguments, 6)
+    skip_steps(arguments, checkpoint, range(2, 3))
+    packing = PackingOptions(24, None, split_documents=False)
+    with Loader(**arguments | {"packing": packing, "global_batch_size": 4}) as loader:
+        batch = next(loader)
+    assert any(len(set(row.row_ids)) < len(row.row_ids) for row in batch.rows)
+    assert batch.row_ids == [row.row_ids[0] for row in batch.rows]

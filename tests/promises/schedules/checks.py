@@ -63,6 +63,8 @@ def check_item(job, step, item, labels, skipped_offsets):
     padding_count = length - len(token_ids)
     if item.value.token_ids != token_ids + [corpus.PADDING_TOKEN_ID] * padding_count:
         yield "content", f"expected {token_ids}"
+    if item.row_id != item.value.row_ids[0]:
+        yield "content", f"expected the row ID {item.value.row_ids[0]}"
     if item.value.next_token_id not in next_token_ids:
         yield "next_token", f"expected one of {next_token_ids}"
     if labels != expected_labels + [IGNORED_LABEL] * padding_count:

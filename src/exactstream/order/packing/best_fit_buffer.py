@@ -200,4 +200,4 @@ class BestFitBuffer(TokenBuffer):
         records = self._table.records
         rows = rows[rows > stops.repeat(row_counts)]
         records[rows, LENGTH], records[rows, STATUS] = 0, EXCLUDED
-        return packed, packed.fragments[firsts, 0], stops
+        return packed, packed.fragments[packed.fragment_offsets[:-1], 0], stops
