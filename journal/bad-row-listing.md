@@ -1,6 +1,6 @@
 # A resume's listing of the bad-row objects
 
-A resume [proves with a listing](live-backup-without-bad-rows.md) that no bad-row object is lost. After 58,600 checkpoints with
+A resume [proves with a listing](bugs/live-backup-without-bad-rows.md) that no bad-row object is lost. After 58,600 checkpoints with
 bad rows, that took 60 sequential pages, or on a file system two walks with a `stat` of every file. The aim was the cost of an early
 resume. Ranges missed it on a bucket, so a long listing now follows the first steps.
 

@@ -3,7 +3,7 @@
 **Problem.** Release 0.2 ran every `collate` in a background thread, and inferred whether that was safe: from reference counts,
 addresses and digests of its results, and by copying the tokenizers that it found in the function. That took 625 lines, and left six known
 issues. The ordinary one: a trainer that set `padding_side = "left"` for an evaluation got left-padded training batches.
-[collate-reused-its-buffer.md](collate-reused-its-buffer.md) lists four attempts, each of which a new test broke.
+[collate-reused-its-buffer.md](bugs/collate-reused-its-buffer.md) lists four attempts, each of which a new test broke.
 
 **Contract.** The argument's type says where it runs. A `TransformFactory`, with a copy of its arguments, and `PackedCollator` run in the background.
 Any other callable runs inside `next()`, uncopied. Each result of a user's code is copied before the next call.

@@ -54,9 +54,9 @@ The numbers count the rows of that README. 19 remain, two remain in part, and th
 | Remain | 3, 4, 5, 21, 24, 29, 33, 34, 36-39, 41, 42, 45, 48, 53-55 |
 | Remain in part | 20 (a plateau scheduler), 32 (a large rewritten copy; a new job on a new index is an [assumption](takedown-records.md)) |
 | Fixed | 7 (only with the fix above), 8-12, 14-16, 22, 30, 31, 40, 44, 47, 49, 50, 52 |
-| Refused with a remedy | 1, 2, 13, 18, 19, 25, 26, 27, 35. The rest of [1](missing-checkpoint-volume.md) and [13](bad-row-contract.md) are assumptions. |
-| Assumptions, with unchanged behavior | [6](transform-change-outside-the-sample.md), [17](boundaries-in-a-loop-without-a-trainer.md), [23](file-moved-during-listing.md), [28](unknown-token-header.md). No loader can observe them. |
-| A weaker promise alone | [43](bad-row-contract.md), [46](firewall-rejection.md), [51](table-libraries.md), [56](older-rank-0.md). Each still raises, and gives no wrong row. 46 has since returned to the list. |
+| Refused with a remedy | 1, 2, 13, 18, 19, 25, 26, 27, 35. The rest of [1](bugs/missing-checkpoint-volume.md) and [13](bad-row-contract.md) are assumptions. |
+| Assumptions, with unchanged behavior | [6](bugs/transform-change-outside-the-sample.md), [17](bugs/boundaries-in-a-loop-without-a-trainer.md), [23](bugs/file-moved-during-listing.md), [28](bugs/unknown-token-header.md). No loader can observe them. |
+| A weaker promise alone | [43](bad-row-contract.md), [46](bugs/firewall-rejection.md), [51](table-libraries.md), [56](bugs/older-rank-0.md). Each still raises, and gives no wrong row. 46 has since returned to the list. |
 
 Issues 11 and 16 also left by a weaker promise where `process_count=0` is set, or a `collate` factory uses a global: the manual now forbids
 that sharing, and nothing detects it. With 51, an append-only Paimon or Hudi table is now refused too.

@@ -20,7 +20,7 @@ tuned. The machine had 32 cores and a load average of 100 to 810, so compare the
 | | Takedown | 2.9, 2.3, 2.9 | 5.6, 7.0, 7.6 | 3.3, 2.0, 2.4 | 6.3, 6.5, 8.4 |
 
 A first build takes about 20 µs more CPU time per short row, and 2 ms more per file. With 60,000 tiny files, a build and a rebuild take over six
-times the median CPU time, and a takedown 2.4 times. The [later fixes of takedowns](file-moved-in-two-builds.md) were not measured.
+times the median CPU time, and a takedown 2.4 times. The [later fixes of takedowns](bugs/file-moved-in-two-builds.md) were not measured.
 
 `benchmarks.indexing_cost` ran on 2 GB of real text. A cell has the median, with the range of the CPU times.
 

@@ -16,8 +16,8 @@ The options below were weighed from the trainers' source. Only the chosen ones w
 
 torchtitan reads `gradient_accumulation_steps` at each step, and divides the loss by all ranks' targets. The adapter wraps
 `train_step`, reads the loader's step first, and sets that count. Padding has no targets, so a fixed batch size works on any ranks.
-Knowing the trainer's step also fixed [the lost last step](torchtitan-incomplete-last-step.md) and
-[the step with only padding](torchtitan-step-smaller-than-a-loader-step.md).
+Knowing the trainer's step also fixed [the lost last step](bugs/torchtitan-incomplete-last-step.md) and
+[the step with only padding](bugs/torchtitan-step-smaller-than-a-loader-step.md).
 
 In Megatron-LM, the adapter sets the microbatch calculator. With `--train-samples`, the schedule does not depend on the size, but
 Megatron also stops at a `train_iters` that it derives from it. The adapter recomputes that from the remaining samples.

@@ -12,7 +12,7 @@ table (`index/index_log.py`). The root only repeats that, and every command repa
 record too, and fails the running builds that need sidecars. A build lists its objects before it publishes. Each
 record holds the whole state, so a reader needs one record and no listing. Start records for builds were left out: a
 late upload comes from a writer that has ended, so the objects' versions decide what to check instead
-([late-upload.md](late-upload.md)). See also [stalled deletions](stalled-deletion.md).
+([late-upload.md](bugs/late-upload.md)). See also [stalled deletions](bugs/stalled-deletion.md).
 
 **Cost.** An index location needs conditional create. Each changed build keeps one more copy of its root and file
 table. Earlier releases cannot open a new root.

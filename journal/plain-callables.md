@@ -52,7 +52,7 @@ What each design gets right, from `python experiments/fork_hazards.py` and the t
 | CUDA (not run here), or the trainer's connection or subprocess | Raises, or connects again | Right |
 
 The fork is the default: its failures are errors with a remedy, the thread's are wrong rows, and it costs the training step a hundredth of the CPU time.
-[An earlier prototype](copy-differs-outside-the-sample.md) was rejected because Polars, obstore and PyTorch hung in it until the timeout.
+[An earlier prototype](bugs/copy-differs-outside-the-sample.md) was rejected because Polars, obstore and PyTorch hung in it until the timeout.
 
 ## What the fork needed
 

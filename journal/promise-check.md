@@ -522,7 +522,7 @@ These ran with their default seeds on commit 1816e06, and three of the relayed j
 | Campaign | Checked | Failures |
 |---|---|---|
 | `tests.faults.campaign` | 132 jobs, 1,320 faults, 2,790,144 rows | 2: since 547156f, `consume` raises a failed last checkpoint, which a long pause can cause. The check now requires that exit. |
-| Faults, two jobs at a time | 10 jobs | 4: two from [aligned steps](uneven-ranks-after-a-batch-size-change.md), which were then undone. In two, the check did not accept a launch that ended after two timeouts and an injected save failure. |
+| Faults, two jobs at a time | 10 jobs | 4: two from [aligned steps](bugs/uneven-ranks-after-a-batch-size-change.md), which were then undone. In two, the check did not accept a launch that ended after two timeouts and an injected save failure. |
 | `--relayed` | 4 jobs, 50 runs, 1,346 checkpoints | 0 |
 | Programs | 100 | 0 |
 | Lifecycles | 40 jobs, 491 launches | 0 |
@@ -539,7 +539,7 @@ These then ran on 2de7791 or ff886e8, which have the same source, at a load of a
 | Programs; lifecycles | 100; 24 | 40; 12 | 0 |
 | Rebuilds; file variations | 120; 80 | 60; 20 | 0 |
 | `tests.faults.multi_node` | 1 | 1 | 0 |
-| `tests.histories` | 500 | | 4, [not yet explained](leads-from-tests-of-fixes.md) |
+| `tests.histories` | 500 | | 4, [not yet explained](bugs/leads-from-tests-of-fixes.md) |
 
 `multi_node` covers less than the runs on real machines: at most 24 workers, and no packing, replicas, rollbacks, takedowns or clock skew.
 Its MinIO keeps unsynced writes.

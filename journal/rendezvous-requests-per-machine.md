@@ -2,8 +2,8 @@
 
 ## Problem
 
-Two fixes each gave every worker a `HEAD` request under `coordinators/`: one [for its leader's address](local-leaders-of-other-jobs.md),
-and one [for the marker](worker-of-a-copy-joined-the-original.md). They compete with a resume's first reads, and raised its
+Two fixes each gave every worker a `HEAD` request under `coordinators/`: one [for its leader's address](bugs/local-leaders-of-other-jobs.md),
+and one [for the marker](bugs/worker-of-a-copy-joined-the-original.md). They compete with a resume's first reads, and raised its
 requests from about 1.2 per split to 2.7 at 1,024 workers.
 
 ## Options

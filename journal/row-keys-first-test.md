@@ -32,4 +32,4 @@ have three removed those refusals for chats. But a text that was copied with a n
 entered training. A refusal is the smaller harm, so that rule was dropped.
 
 **Later.** The rules for prompts, `--cleaned-path` and bulk copies with new IDs, and their tests, were [replaced](shared-prompts.md). Exclusions now
-follow [rows with many duplicates](exclusion-misses-frequent-row.md), and builds refuse [short and huge erased rows](short-or-huge-erased-row-returns.md).
+follow [rows with many duplicates](bugs/exclusion-misses-frequent-row.md), and builds refuse [short and huge erased rows](bugs/short-or-huge-erased-row-returns.md).

@@ -1,8 +1,8 @@
 # Keys of every row
 
 **Problem.** A build concluded "unrelated" when a [sample](moved-rows.md) had no match, and a takedown compared stored bytes. So
-[copied rows changed their subset](copied-rows-change-subset.md), [a takedown kept a version](takedown-keeps-other-version.md), and
-[a cleaned file restored a row](cleaned-path-restores-row.md).
+[copied rows changed their subset](bugs/copied-rows-change-subset.md), [a takedown kept a version](bugs/takedown-keeps-other-version.md), and
+[a cleaned file restored a row](bugs/cleaned-path-restores-row.md).
 
 **Decision.** The scan stores up to six 64-bit keys per row, under the file's digest. A rebuild joins the new rows' keys with all
 earlier ones, in tasks of 2²¹ rows that the ranks share. This replaces the sample objects, their thresholds and the second scan.

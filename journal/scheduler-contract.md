@@ -4,7 +4,7 @@
 
 Release 0.2 let a loop call `scheduler.step()` after its save. A tracker of 266 lines predicted that step, and added marker files to
 a model if the rest of the iteration refuted the prediction. After three rounds of fixes, 64,801 of 323,136 enumerated jobs that save
-in their first seven steps still resumed one step off ([the attempts](checkpointer-scheduler-predictions.md)). Pairs of loops make equal
+in their first seven steps still resumed one step off ([the attempts](bugs/checkpointer-scheduler-predictions.md)). Pairs of loops make equal
 calls up to their save and need different schedulers, so no predictor can be right.
 
 ## Options

@@ -19,9 +19,10 @@ from exactstream.testing.corpus import generate_corpus
 from tests.formats.tokens.files import generate_documents, write_mds, write_megatron
 
 REPOSITORY = Path(__file__).parents[2]
-PAGES = sorted(
-    [*REPOSITORY.glob("*.md"), *REPOSITORY.glob("docs/*.md"), REPOSITORY / "examples/README.md"]
-)
+INDEX_PAGES = [
+    REPOSITORY / name / "README.md" for name in ("benchmarks", "examples", "experiments", "journal")
+]
+PAGES = sorted([*REPOSITORY.glob("*.md"), *REPOSITORY.glob("docs/*.md"), *INDEX_PAGES])
 FRAGMENT_PAGE_NAMES = ("README.md", "integrations.md", "operations.md")
 PYTORCH_PAGE_NAMES = (*FRAGMENT_PAGE_NAMES, "tutorial.md", "migration.md")
 

@@ -2,7 +2,7 @@
 
 A store has no conditional deletion. A sidecar's name or a group's key is therefore *retired* in the
 log before anything under it is deleted, and no build publishes it afterwards. Equal content gets
-the next name instead. See journal/stalled-deletion.md.
+the next name instead. See journal/bugs/stalled-deletion.md.
 """
 
 from collections.abc import Callable, Collection

@@ -1,5 +1,6 @@
-"""Indexes and reads randomly damaged files: python -m tests.formats.columnar.fuzzing FIRST_SEED
-COUNT
+"""Indexes and reads randomly damaged files.
+
+Usage: python -m tests.formats.columnar.fuzzing FIRST_SEED COUNT
 
 A case passes if indexing raises `DataError`, or if every block that it accepts can be decoded.
 """

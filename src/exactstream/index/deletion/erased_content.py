@@ -1,7 +1,7 @@
 """Recognizes, during its scan, a file that may have erased rows.
 
 Its sidecar is *withheld*: the scan does not upload it, so that neither a kill nor a bucket's
-versioning keeps those rows. See journal/withheld-sidecars.md.
+versioning keeps those rows. See journal/bugs/withheld-sidecars.md.
 """
 
 from collections.abc import Iterable, Sequence

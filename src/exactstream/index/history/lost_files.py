@@ -2,7 +2,7 @@
 
 An absent file is *lost* unless its deletion was confirmed, or a file that is not lost has all its
 rows. Without `key_columns`, no search can rule out that its rows were rewritten into other files.
-See journal/lost-files.md.
+See journal/bugs/lost-files.md.
 """
 
 from collections.abc import Sequence

@@ -1,4 +1,4 @@
-"""Reads the splits of a Megatron Energon dataset. See journal/energon-splits.md."""
+"""Reads the splits of a Megatron Energon dataset. See journal/bugs/energon-splits.md."""
 
 from collections.abc import Iterable, Iterator
 from posixpath import normpath

@@ -1,7 +1,7 @@
 """Keeps a job whose checkpoint volume is missing from starting again at step 0.
 
 Such a location looks like a new one, so the evidence must be elsewhere: in the index location, or
-in the kind of file system. See journal/missing-checkpoint-volume.md.
+in the kind of file system. See journal/bugs/missing-checkpoint-volume.md.
 """
 
 import logging

@@ -1,4 +1,4 @@
-"""Lists a directory tree as it was at one moment. See journal/file-moved-during-listing.md."""
+"""Lists a directory tree as it was at one moment. See journal/bugs/file-moved-during-listing.md."""
 
 import os
 import stat

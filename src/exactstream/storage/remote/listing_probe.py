@@ -1,4 +1,4 @@
-"""Makes empty listings on GCS verifiable. See journal/error-page-as-empty-listing.md."""
+"""Makes empty listings on GCS verifiable. See journal/bugs/error-page-as-empty-listing.md."""
 
 import secrets
 from collections.abc import Iterator

@@ -138,7 +138,8 @@ class RemoteStore(RetryingStore):
     ) -> None:
         from pathlib import Path
 
-        # A takedown invalidates a multipart upload, but no late PUT. See journal/late-upload.md.
+        # A takedown invalidates a multipart upload, but no late PUT.
+        # See journal/bugs/late-upload.md.
         size = os.path.getsize(source_path)
         is_abortable = self.url.service in ("s3", "azure") and size > 0
         self._upload_object(name, Path(source_path), size, precondition, is_abortable=is_abortable)

@@ -1,6 +1,6 @@
 # Most predictions of a pending scheduler step were never checked
 
-[A contract](scheduler-contract.md) has since replaced this tracker.
+[A contract](../scheduler-contract.md) has since replaced this tracker.
 
 - **Found by:** A model that tested the fixes (four loops), and the model that then enumerated loops (warm-ups).
 - **Symptom:** The scheduler was one step off after a resume. In two loops, that affected every save of a run: a scheduler that

@@ -1,6 +1,6 @@
 # A resume left the scheduler one step off after a first skipped step
 
-[A contract](scheduler-contract.md) has since replaced this tracker.
+[A contract](../scheduler-contract.md) has since replaced this tracker.
 
 - **Found by:** The model that tested the fixes of checkpoints.
 - **Symptom:** With `GradScaler` or `check_optimizer_step=False`, a save at the job's first skipped optimizer step, or at its

@@ -1,6 +1,6 @@
 # A plain callable's copy can differ outside the sample rows
 
-**[A fork has replaced the copy](plain-callables.md).** It was in the manual's caveats, and a model reproduced it: after `mimetypes.add_type` in the trainer,
+**[A fork has replaced the copy](../plain-callables.md).** It was in the manual's caveats, and a model reproduced it: after `mimetypes.add_type` in the trainer,
 100 of 10,000 rows had the result without that setting.
 
 **Cause.** No pickle holds a library's settings, and only the sample rows are compared. Only a call of the original shows

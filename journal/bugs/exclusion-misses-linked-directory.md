@@ -13,7 +13,7 @@ A tester showed that a job of 4c9f779 that divides a linked directory by exclusi
 That is open (`test_older_job_keeps_its_division_of_a_linked_directory`). No fix was tried, and this one stays because the leak is worse.
 
 **Separate directories.** A copied or linked file in an independent index shared no exclusions in release 0.2. Comparing all files by content
-[was the first rule](row-identity.md#whose-exclusions-apply-to-a-source), and removed rows from an independent source: a job may exclude
+[was the first rule](../row-identity.md#whose-exclusions-apply-to-a-source), and removed rows from an independent source: a job may exclude
 a file from one source because another has it. Its arguments then equal those of a blocklist that names only one source. Neither result
 is right for both, so the run is now refused with both remedies. Only new exclusions and new sources are compared, which keeps stored jobs running.
 

@@ -1,6 +1,6 @@
 # A copy of a short or huge erased row was delivered
 
-**Found by.** A model that tested [row keys](row-keys.md).
+**Found by.** A model that tested [row keys](../row-keys.md).
 
 **Symptom.** A new file had a copy of an erased row with under 20 bytes of values, or another encoding of one above 64 MiB or a million
 elements. The build stored it, and loaders delivered it.

@@ -7,7 +7,7 @@ other build still delivered the row. So did the copy of a killed build that had 
 
 **Cause.** Versions were compared by their stored bytes, only in files that a published move named, and a miss was a warning.
 
-**Fix.** The named rows' [keys](row-keys.md) are looked up in every build that lacks those rows, and in unpublished copies. Equal
+**Fix.** The named rows' [keys](../row-keys.md) are looked up in every build that lacks those rows, and in unpublished copies. Equal
 rows are erased, unless the named row has a duplicate that they may as well be. Any other match fails the command with its row IDs.
 If nothing matches, it fails for each edited version that has rows of unknown origin. No search can clear those, so the remedy needs
 an option, `checked_paths`. Files without keys are still compared by their copies, and now fail on a miss.

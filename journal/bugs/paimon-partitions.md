@@ -1,7 +1,7 @@
 # Two faults in indexing one partition of a Paimon table
 
 A model that tested [the Paimon check](paimon-replaced-files.md) found both with tables that pypaimon wrote.
-Both ended when [every Paimon table was refused](table-libraries.md).
+Both ended when [every Paimon table was refused](../table-libraries.md).
 
 | Symptom | Cause | Test |
 |---|---|---|

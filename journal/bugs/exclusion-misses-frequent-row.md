@@ -1,6 +1,6 @@
 # An exclusion missed a row with 16 or more duplicates
 
-**Found by.** A model that tested [row keys](row-keys.md).
+**Found by.** A model that tested [row keys](../row-keys.md).
 
 **Symptom.** A job excluded a row and all its duplicates. A new file had one more, which was delivered.
 

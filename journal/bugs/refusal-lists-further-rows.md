@@ -2,7 +2,7 @@
 
 **This is still open.** It was found by seed 20868 of `tests.promises.rebuilds`. A new file had one copy of an excluded row, and the refusal asked to exclude five.
 
-**Cause.** Each file decides alone which of its columns hold [prompts](shared-prompts.md). An earlier copy of an excluded row was in a file
+**Cause.** Each file decides alone which of its columns hold [prompts](../shared-prompts.md). An earlier copy of an excluded row was in a file
 of 34 rows, of which only 15 shared their context. Its context therefore identified it, and four unrelated new rows with that context matched
 it. The job delivered other rows with that context, but those were identified by their questions, so they did not count against the match.
 After a takedown, a build refuses such rows for the same reason.

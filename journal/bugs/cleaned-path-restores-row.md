@@ -6,7 +6,7 @@
 
 **Cause.** The index knew nothing about an erased row but its position.
 
-**Fix.** Its [keys](row-keys.md) stay. A build refuses a new row that matches an erased one better than any remaining row, whatever
+**Fix.** Its [keys](../row-keys.md) stay. A build refuses a new row that matches an erased one better than any remaining row, whatever
 `cleaned_paths` says. A row without a distinctive value, such as an empty one, counts only in an edited file. For an index of
 version 3, the takedown computes the keys from the original, before the operator changes it.
 

@@ -15,7 +15,7 @@ A model compared each with the present tests, and ran what a row names.
 | CI lacked seeds that had once failed. | Ten of `schedules` and six histories were added. Simulations 2576 and 31814 were not, and pass. |
 
 History 1183 had been failing again, also on 4c9f779. A skip that is repeated at an ancestor [has the order of the present
-branch](skips-as-rows.md), so a source of that branch keeps its build. The oracle still expected the latest build. It now expects
+branch](../skips-as-rows.md), so a source of that branch keeps its build. The oracle still expected the latest build. It now expects
 exactly the branch's, and seeds 1000 to 1399 pass.
 
 Simulation 2352 failed because of its oracle. One rank of one run had received the skipped step, and no other run had. The rollback
@@ -27,7 +27,7 @@ exactly the rows of the last run that delivered it to some.
 | `show --step` said "the transform differs". | [Fixed](show-refused-valid-jobs.md) |
 | It blamed the transform after the remedy for a lost bad-row object. | Reproduced, with a wrong answer too, and [fixed](show-with-a-lost-bad-row-list.md) |
 | `verify` did not say that it only counts the rows of a partial epoch. | Fixed: `test_report_names_a_partial_epoch_as_not_checked` |
-| `compile-exclusions` printed the credentials of a URL. | [Fixed](command-exit-codes-and-output.md) |
-| A future batch size changes a new job's default `split_count`. | [Intended](future-entries.md) |
+| `compile-exclusions` printed the credentials of a URL. | [Fixed](../command-exit-codes-and-output.md) |
+| A future batch size changes a new job's default `split_count`. | [Intended](../future-entries.md) |
 | `plan` overestimates memory. | Reproduced, and unchanged. In one run of ten cases of `benchmarks memory`, eight were within 20%. Two small ones took 66 MiB for 84, and 100 for 155. |
 | Two jobs exceeded `max_bytes`. | Reproduced, and unchanged: one of those cases took 649 MiB with a budget of 640. It is a [known issue](memory-above-max-bytes.md). |

@@ -1,6 +1,6 @@
 # A stalled deletion removed a sidecar of the next build
 
-**Found by.** The model that wrote the [index log](index-log.md).
+**Found by.** The model that wrote the [index log](../index-log.md).
 
 **How it showed.** A build paused before it deleted its staged sidecars. A build without a copy then wrote and published one of those
 names, the deletion continued, and jobs raised `DataError`.

@@ -6,7 +6,7 @@
 
 **Cause.** A build searched only for the rows of absent files, and a row's value depended only on its position.
 
-**Fix.** A build looks up every new row in the [keys](row-keys.md) of all earlier rows. A row that matches one inherits its value.
+**Fix.** A build looks up every new row in the [keys](../row-keys.md) of all earlier rows. A row that matches one inherits its value.
 Refusing such files instead would refuse most new shards, which have ordinary duplicates. Among several origins, an equal row
 precedes a partial match, and an unedited file an edited one.
 

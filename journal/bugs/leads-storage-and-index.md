@@ -14,14 +14,14 @@
 | Abandoned copies are never deleted. | Read `index/shuffled/repair.py`. | True. They cost storage, a restart reuses them, and takedowns cover them. |
 | A takedown may miss a version after two killed builds. | Two killed `index` commands, with a merge or a rewrite between them. | Reproduced and [fixed](two-killed-builds.md). |
 | A finished `KeyTask` may be skipped after its keys were deleted. | Two refused builds, each after damage to the erased file's keys. | Reproduced, with a restored row, and [fixed](skipped-key-task.md). |
-| `--cleaned-path` may restore an erased text whose row has another long value that changed. | A cleaned file with new UUIDs or titles. | Reproduced and [fixed](shared-prompts.md). |
-| A copy of at most 4,096 rows with new IDs and shared longest values may cross subsets. | Copies of 6 and 300 chats in five shapes. | Reproduced and [fixed](shared-prompts.md). |
-| A short last chunk of keys may take boilerplate for a distinctive value. | Files one row longer than a chunk, which was set to 50 rows. | Reproduced, as a refusal, and [fixed](shared-prompts.md). |
+| `--cleaned-path` may restore an erased text whose row has another long value that changed. | A cleaned file with new UUIDs or titles. | Reproduced and [fixed](../shared-prompts.md). |
+| A copy of at most 4,096 rows with new IDs and shared longest values may cross subsets. | Copies of 6 and 300 chats in five shapes. | Reproduced and [fixed](../shared-prompts.md). |
+| A short last chunk of keys may take boilerplate for a distinctive value. | Files one row longer than a chunk, which was set to 50 rows. | Reproduced, as a refusal, and [fixed](../shared-prompts.md). |
 | `clean_remnants` of an inherited takedown has not run beside a build on S3. | On MinIO, a build with `previous_index` ran while a proxy held the completion of another build's upload. | Refuted. The other build raises `CoordinationError`, and no object has the erased row. |
 | A text column may count as a prompt if most of a file's texts occur twice. | A takedown, and a copy of such a file with other titles. | Reproduced, and [still open](duplicate-documents-count-as-prompts.md). |
 | A row with 32 or more longer shared values may have no value key. | A takedown, and copies of rows with 40 shared examples. | Reproduced, and [fixed](many-shot-rows-without-keys.md) for texts outside lists and for whole conversations. It is still open after three further shared texts, as with 35 shared columns. |
 | Equal data may get another order after a refused build. | The same `index` command with and without a killed and a refused build before it. | No bug. A refusal alone changed nothing. After the kill it retired a key, and the fingerprint differed, although the order of these 3,199 rows did not. Jobs on the old and the new build resumed exactly. An order is promised only for one fingerprint. |
-| The replaced files of Paimon and DuckLake tables are probably indexed. | `index` on three tables of pypaimon 2.1.0. No DuckLake writer was run. | Reproduced and [fixed](paimon-replaced-files.md) for Paimon. Both are [now refused](table-libraries.md). |
+| The replaced files of Paimon and DuckLake tables are probably indexed. | `index` on three tables of pypaimon 2.1.0. No DuckLake writer was run. | Reproduced and [fixed](paimon-replaced-files.md) for Paimon. Both are [now refused](../table-libraries.md). |
 | Exclusions may miss files that moved between builds of earlier releases. | Splits, conversions and copies under 503a2e6 and 4c9f779. | Reproduced, and [still open](exclusion-misses-move-without-keys.md). |
 | A mistaken confirmation may restore an erased file of a 0.1 index. | A takedown, a rename of the original, and two builds. | No bug. The build refuses the file. It stores it only after `--confirm-deletions` has stated that no row moved, which it cannot check without keys. The message and the manual say so. |
 | Unrelated takedowns on an older index may need `--checked-path`. | The two generated histories that showed it. | Refuted. Both named rows of a deleted file without keys, which [may have moved](takedown-misses-move-without-keys.md) to the listed new file. Takedowns of other rows succeeded. |

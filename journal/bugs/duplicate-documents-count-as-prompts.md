@@ -5,7 +5,7 @@
 **Symptom.** A file had each document under two titles. Both rows of one document were erased. A build accepted a copy of the file with
 other titles. It refused a file with single copies of three documents.
 
-**Cause.** Such a file has the structure of contexts with two questions each, so the titles [identify its rows](shared-prompts.md).
+**Cause.** Such a file has the structure of contexts with two questions each, so the titles [identify its rows](../shared-prompts.md).
 
 **Attempt.** Columns named `text`, `content` and `raw_content` never counted as prompts. That refused the copy, but caused a leak that needs
 less: with contexts in `text`, an erased question returned in a copy with one more long column, because it matched the context's remaining
