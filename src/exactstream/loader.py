@@ -429,6 +429,10 @@ class Loader:
 
         It never blocks. The change is recorded in `checkpoint_location`, and a resume repeats it.
 
+        A return to an abandoned checkpoint that has passed the step without the change omits it. If
+        `load_state_dict` moves the run past that step, the change gets a new one, which rank 0
+        logs.
+
         Args:
             weights: By source name. The other sources keep theirs.
             step: As in a schedule. The default is the first that the job has not prefetched.

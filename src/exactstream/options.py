@@ -146,6 +146,10 @@ class PackingOptions:
     `separator_token_id` follows every row, unless it is None. With `split_documents=False`, each
     sequence gets whole rows that fill it as far as possible, and padding fills the rest.
 
+    If the transform returns a dict, its tokens are under "token_ids" or "input_ids". A separator
+    repeats the row's last value of each other field, and is its own label unless the row's last
+    label is -100. Padding has the label -100, and 0 in other fields.
+
     Attributes:
         sequence_length: The tokens of each sequence. It may change at a resume.
         separator_token_id: Usually the tokenizer's end-of-text token.

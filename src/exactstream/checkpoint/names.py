@@ -1,4 +1,8 @@
-"""Checkpoint IDs, and the names of the objects in a checkpoint location."""
+"""Checkpoint IDs, and the names of the objects in a checkpoint location.
+
+A run writes `HINT_NAME` before any checkpoint, so a location without it is a partial copy if it has
+an object that is newer than its last record. The other names are in docs/stored-formats.md.
+"""
 
 import re
 

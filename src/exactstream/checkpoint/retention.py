@@ -1,4 +1,9 @@
-"""Selects what `retained_checkpoint_count` deletes."""
+"""Selects what `retained_checkpoint_count` deletes.
+
+It keeps this run's `state_dict` checkpoints and the one before them until a later state is marked
+as saved, because their models may never be written. It keeps such checkpoints at later steps until
+the job passes them, because a launch may have loaded an older model by mistake.
+"""
 
 import json
 from collections.abc import Iterable

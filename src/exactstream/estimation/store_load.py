@@ -1,4 +1,7 @@
-"""Predicts a job's requests and lost time from the read policy. See journal/store-sizing.md."""
+"""Predicts a job's requests and lost time from the read policy. See journal/store-sizing.md.
+
+The counts omit hedges, retries, checkpoints, and about three small requests per split at a resume.
+"""
 
 import math
 from collections.abc import Sequence

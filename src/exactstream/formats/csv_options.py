@@ -10,6 +10,11 @@ from exactstream.validation import check_type
 class CsvOptions:
     """How `build_index` reads CSV and TSV files. Each file's content decides a value of None.
 
+    A record is one bad row if it has another field count than the header, an invalid quote or
+    encoding, or repeats the header. After a quote that is never closed, the next line is the next
+    row. A file in which most rows have another field count is damaged. Excel's `sep=` line, and
+    lines of only delimiters and spaces, are no rows.
+
     Example: `CsvOptions(encoding="cp1252", has_header=False)`.
 
     Args:

@@ -17,6 +17,11 @@ class TokenFileOptions:
 
     A file may have the header of NumPy, llm.c or lit-gpt, or none.
 
+    lit-gpt pads the last file of a series, so a final run of equal tokens there is shortened to
+    one. A file is refused if it does not fit `dtype`, or if `eos_token_id` is absent from it and
+    from the preceding 2**24 tokens of its series. If most IDs exceed 2**21, `vocabulary_size` is
+    required.
+
     Example: `TokenFileOptions(dtype="uint16", eos_token_id=50256)`.
 
     Args:

@@ -1,4 +1,10 @@
-"""The objects that an index consists of, and their encoding. See docs/stored-formats.md."""
+"""The objects that an index consists of, and their encoding. See docs/stored-formats.md.
+
+Log records and roots have version 4 or 5, and all other objects keep version 3. The *fingerprint*
+is the XXH3-128 of that version, `blocks_per_segment`, each file's path, size, row count, checksum,
+ID and subset values, and each copy object's name and page columns. With `publish_early`, jobs use
+`final_fingerprint`, which hashes the first partition and the listing.
+"""
 
 from __future__ import annotations
 

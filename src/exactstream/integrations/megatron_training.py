@@ -34,6 +34,12 @@ class DatasetProvider(ExitStack[bool | None]):
     the model that Megatron has loaded. Flags that change a sample,
     such as `--reset-position-ids` and `--eod-mask-loss`, apply as in `GPTDataset`.
 
+    The order follows the loader's `seed`, not `--seed`. Steps that a rollback skips count towards
+    the batch size schedule. With `--no-create-attention-mask-in-dataloader`, which is faster, only
+    `--dataloader-inter-document-masking` separates documents. The validation loader starts anew in
+    each run, and also serves the final test. `pretrain` raises `StopIteration` if the data ends
+    before `--train-iters`. Start a fork with `--load`, and an older model with `--ckpt-step`.
+
     Args:
         create_loader: As for `MegatronLoader`.
         create_validation_loader: The same for validation, with `epoch_count=None` and without a

@@ -25,6 +25,9 @@ class QuorumBatches:
     heals or is a spare; its gradients then count as zero, but it takes part in their all-reduce.
     Steps that fail before all processes have their batches are aborted here, and are not yielded.
 
+    `batch.step` can differ from `manager.current_step()`, as after skipped steps. A replica group
+    raises `RuntimeError` if a heal has reached only some of its processes, and must then restart.
+
     Args:
         loader: With `elastic=True`.
         manager: It heals this object's state together with the model.

@@ -24,6 +24,12 @@ BYTES_PER_LATENCY = 2 << 20
 class StorageOptions:
     """Retry, timeout and connection settings of a store.
 
+    S3 takes its credentials from the first of: keys or a `profile` in `config`,
+    `AWS_ACCESS_KEY_ID`, an `AWS_PROFILE` that assumes a role, a web identity, the profile's other
+    credentials, the container, and the instance. `AWS_CA_BUNDLE` adds CAs for S3, and
+    `SSL_CERT_FILE` for other stores. An HTTP URL with a query applies only `bearer_token`,
+    `user_agent`, and the proxy and certificate settings.
+
     Attributes:
         retry_timeout_seconds: How long one operation is retried before it raises `StorageError`.
             The default outlasts a server restart or failover.

@@ -2,6 +2,9 @@
 
 Classes are identified by name, because they need not be imported, or importable, in every process.
 See journal/bad-row-contract.md.
+
+A library's own subclass of an I/O error, such as "botocore.errorfactory.NoSuchKey", can be declared
+in `bad_row_errors`, unless it has an `errno` or stands for every status.
 """
 
 import re

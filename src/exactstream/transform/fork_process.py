@@ -1,6 +1,11 @@
 """A fork of the trainer that runs plain callables. See journal/plain-callables.md.
 
 It only transforms. The pipeline process reads the rows, because obstore does not work in a fork.
+
+It has the trainer's context variables, but no thread-local state. The global generators of
+`random`, NumPy and PyTorch are seeded afresh, while any other generator continues from the same
+state in every fork. A file that is open for reading has its own offset, and a connection or a pipe
+appears closed. A call that deadlocks on a missing thread raises `TransformError`.
 """
 
 import contextvars

@@ -11,7 +11,16 @@ MAX_EXAMPLE_COUNT = 5
 
 
 class ViolationKind(StrEnum):
-    """The check that failed. docs/cli.md describes each."""
+    """The check that failed.
+
+    - `GAP`, `DUPLICATE`: A good row or token is missing from a finished epoch, or repeats in one.
+    - `EPOCH_ORDER`: A source began an epoch before it finished the previous one.
+    - `STEP_SIZE`, `STEP_SEQUENCE`, `BATCH_COUNT`: A step is short, or a rank omitted one.
+    - `SPLIT_OWNER`, `ASSIGNMENT`: A rank got an item that belongs to another rank.
+    - `SPLIT_SEQUENCE`, `REPLAY_MISMATCH`: A split's order or a step differs between two runs.
+    - `PARTIAL_CHECKPOINT`, `LOST_CHECKPOINT`: One lacks a report, or was acknowledged and is gone.
+    - `MISSING_LOG`, `INCOMPLETE`: A run has no log, or the last one did not finish.
+    """
 
     GAP = auto()
     DUPLICATE = auto()

@@ -1,4 +1,10 @@
-"""The states of a worker's connection. docs/architecture.md lists those of both sides."""
+"""The states of a worker's connection.
+
+With the default timeouts, an admitted connection is *silent* after 12 s without data, and a new one
+is replaced after 20 s without an answer. Without any open connection, the worker fails after 120 s,
+after 20 s if the coordinator had become unreachable, or 10 s after a refusal. The coordinator waits
+longer than those 12 s after a reset, which may have happened on its side only.
+"""
 
 import msgspec
 

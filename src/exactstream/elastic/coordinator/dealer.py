@@ -1,4 +1,10 @@
-"""Decides which workers own splits, and when splits move between them."""
+"""Decides which workers own splits, and when splits move between them.
+
+A lost owner's splits restart at the last step that a member has taken, or at an earlier one that a
+member lacks. Those of a departing owner restart at the end of its offers, and those of a slow or
+overloaded one at the head of the log. If a second worker's pipeline fails on a split too, the
+launch ends with that error.
+"""
 
 import itertools
 import logging

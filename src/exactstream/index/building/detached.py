@@ -2,6 +2,9 @@
 
 A group with such a file cannot be copied again, so later builds keep it as it is. See
 journal/growing-a-corpus.md.
+
+A build refuses to drop other files, and refuses a new file whose rows mostly match those of a
+deleted one, until it gets the `confirm_deletions` key that it prints.
 """
 
 import logging

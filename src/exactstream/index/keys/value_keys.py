@@ -5,6 +5,11 @@ value of a column in which most rows share theirs with rows that have other text
 another text, then does.
 The *value keys* are those of its longest values and strings, in which other rows are looked up.
 See journal/shared-prompts.md.
+
+A *distinctive* value has at least 20 bytes, or is an irregular list of numbers, and at most
+`MAX_DUPLICATE_COUNT` rows of its file have it beside different texts. A *text* is a string, bytes
+or a list of messages, except a timestamp, a path, a URL or an ID. A *system prompt* is a `system`
+or `developer` message, or a column with a name such as `system_prompt` or `tools`.
 """
 
 from typing import Any, NamedTuple

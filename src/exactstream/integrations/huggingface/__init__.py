@@ -107,6 +107,17 @@ class LoaderTrainer(Trainer):
     microbatches instead. The loader resumes from the trainer's checkpoint. Only a job that has
     saved no model starts without one.
 
+    A microbatch's loss counts as a mean, and is weighted by its share of the step's labels. The
+    share is that of its rows, or with fragments of its targets, if it has no `labels`, if
+    `loss_is_scaled_for_ga` is False, or if the model accepts no loss arguments. With
+    `compute_loss_func` or `loss_is_scaled_for_ga=True`, the loss is not weighted, and
+    `num_items_in_batch` is the step's count instead of the microbatch's.
+
+    `data_collator` runs in the training thread. With fragments, it must return the document
+    boundaries and no `attention_mask`. The "epoch" strategies follow the loader's epochs. The
+    loader's state is in `trainer_state.json`, and `save_total_limit` never deletes the newest
+    checkpoint. `auto_find_batch_size` works only until the first optimizer step.
+
     Args:
         create_loader: Returns a loader with a `checkpoint_location`. `train` calls it.
         padding_row: A synthetic row for a microbatch in which this process has no rows. Its loss

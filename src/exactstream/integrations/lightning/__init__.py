@@ -216,6 +216,21 @@ class LoaderDataModule(LightningDataModule):
     The loader resumes from the checkpoint that Lightning resumes from. Only a job that has saved
     no model starts without one. Training stops when the loader ends.
 
+    - A checkpoint records only the batches that an optimizer step has applied. An exception within
+      or between the optimizers' steps saves none. Once `fit` has raised, `trainer.save_checkpoint`
+      raises if the model has trained since its last checkpoint.
+    - A resume continues at the `current_epoch` and `batch_idx` after that batch. It does not fall
+      behind the file of `save_last`, or without one that of a `ModelCheckpoint` without `monitor`.
+    - An epoch's last batch ends `accumulate_grad_batches`. With `ReduceLROnPlateau`, a save follows
+      the batch's validation and scheduler step.
+    - Batches that a tuner or a hook reads before the training are delivered again. Every rank must
+      read them.
+    - With BatchNorm, `StochasticWeightAveraging` needs an `epoch_count` above `max_epochs`, and the
+      steps of an epoch as `limit_train_batches`.
+    - A model's URL needs the store's fsspec package. The FSDP, model-parallel and DeepSpeed
+      strategies need a path. On an object store, `.exactstream-backups` has a copy of the last
+      model.
+
     Args:
         create_loader: Returns a loader with a `checkpoint_location`. Each process calls it once
             the process group exists.

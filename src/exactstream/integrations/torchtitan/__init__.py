@@ -139,6 +139,12 @@ class TorchtitanLoader(PackedDataLoader):
     The trainer builds one in every process from `config.dataloader`, and closes it. With the
     default `training.num_tokens_per_train_step`, each optimizer step is one step of the loader.
 
+    Another step size needs whole sequences and a fixed `global_batch_size`. The number of
+    microbatches varies with fragments, so accelerator graphs then need
+    `training.accelerator_graph_per_microbatch_group`. The transform's other fields reach the model
+    as keyword arguments. If the data ends before `training.steps`, the adapter makes the final
+    save.
+
     Example:
         config.dataloader = TorchtitanLoader.Config(create_loader=partial(Loader, index, ...))
 

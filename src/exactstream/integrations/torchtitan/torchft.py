@@ -29,6 +29,10 @@ class _AbortedStepError(Exception):
 class FaultTolerantLoader(PackedDataLoader):
     """Divides each step of an elastic, packing `Loader` among the replica groups of its quorum.
 
+    An aborted step is repeated, and advances neither the step count nor a scheduler. The loss is a
+    mean over the tokens of all replica groups. Each model holds its position, so there are no
+    checkpoints per replica, and a restart is not compared with the job's last model.
+
     Example:
         config.dataloader = FaultTolerantLoader.Config(create_loader=partial(Loader, index, ...))
 

@@ -2,6 +2,9 @@
 
 Such a location looks like a new one, so the evidence must be elsewhere: in the index location, or
 in the kind of file system. See journal/bugs/missing-checkpoint-volume.md.
+
+Rank 0 stores the location's mount point in each writable index location, as
+`exactstream-log/volume-HASH`.
 """
 
 import logging

@@ -1,4 +1,8 @@
-"""Confirms that a response is the store's object, which obstore assumes of any status 200."""
+"""Confirms that a response is the store's object, which obstore assumes of any status 200.
+
+A bucket's small response that looks like markup or text may be a gateway's error page. One more
+request confirms it, unless it is a range with the expected size and ETag.
+"""
 
 import re
 from collections.abc import Callable
