@@ -82,3 +82,14 @@ def test_stall_names_the_training_code_and_a_silent_member(create_job):
     second.send_signal(signal.SIGSTOP)
     stall = wait_for_stall(first, "rank")
     assert (stall.rank, stall.subject) == (1, "does not answer")
+
+
+def test_prefetch_rows_bounds_the_fetched_batches(create_job):
+    """Otherwise a burst of steps fetches 256, and a new owner is idle until those are consumed."""
+    job = create_job(epoch_count=None, prefetch_rows=64)
+    job.join_group(job.start_workers(1))
+    loader = job.members[0].loader
+    for _ in range(100):
+        job.take_step()
+        wait_until(lambda: loader.get_metrics().queued_batch_count >= 2)
+        assert loader.get_metrics().queued_batch_count <= 64 // 16

@@ -6,12 +6,15 @@ from exactstream import TimeoutOptions
 from exactstream.coordination.messages import CursorReport
 from exactstream.elastic.member.group import JoinRequest
 from exactstream.elastic.member.member import MemberSession
+from exactstream.elastic.member.plans import FetchDepth
 from exactstream.elastic.messages import CoordinatorAddress, GroupStart, Hello, Pong, Position
 from exactstream.errors import CheckpointOutcomeUnknownError
 
 
 def test_silent_coordinator_of_an_earlier_group_delays_an_outcome_by_under_two_seconds():
-    session = MemberSession(Hello(1, "host", "", ("host", 1)), Mock(), TimeoutOptions(), 0)
+    session = MemberSession(
+        Hello(1, "host", "", ("host", 1)), Mock(), TimeoutOptions(), FetchDepth(0)
+    )
     session.start(Mock(), Mock())
     listener, links = Mock(), {"old": Mock(), "new": Mock()}
     for name, link in links.items():

@@ -10,7 +10,7 @@ from exactstream.elastic.messages import MemberPlan, MemberPlans, PlanPreview, P
 from exactstream.exchange.fetcher import MissingItemsError
 
 PLAN = MemberPlan(0, 0, 1, False, 1, 1, None, b"items")
-PREVIEW_ITEMS, PLAN_ITEMS = SimpleNamespace(byte_count=1), SimpleNamespace(byte_count=2)
+PREVIEW_ITEMS, PLAN_ITEMS = (SimpleNamespace(byte_count=n, values=[]) for n in (1, 2))
 
 
 @pytest.mark.parametrize("is_early", [False, True])

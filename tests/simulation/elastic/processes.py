@@ -10,6 +10,7 @@ from exactstream.checkpoint.history import append_rollback
 from exactstream.elastic.coordinator import GroupCoordinator
 from exactstream.elastic.member.member import MemberSession
 from exactstream.elastic.member.owner_set import OwnerSet
+from exactstream.elastic.member.plans import FetchDepth
 from exactstream.elastic.messages import (
     CoordinatorAddress,
     CoordinatorMessage,
@@ -134,7 +135,7 @@ class WorkerProcess(MachineProcess):
         max_bytes = simulation.random.choice([0, 1 << 30, 1 << 30])
         hello = msgspec.structs.replace(hello, settings=settings)
         self._links, self._search, self._timer_time = {}, None, math.inf
-        self.session = MemberSession(hello, self, launch.timeouts, max_bytes)
+        self.session = MemberSession(hello, self, launch.timeouts, FetchDepth(max_bytes))
         self.owners = OwnerSet(partial(OwnerPipeline, self), self.session.send_to_leader)
         self.session.start(self.owners, SimulatedFetcher(self))
         self.schedule_timer()

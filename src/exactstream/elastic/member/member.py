@@ -66,7 +66,6 @@ class Owners(Protocol):
 class MemberSession:
     """Joins one group after another, and follows the coordinator of the newest.
 
-    `max_bytes` bounds the fetched batches that the consumer has not taken, beyond the first two.
     `hello.settings` is sent only on request.
 
     Attributes:
@@ -82,7 +81,7 @@ class MemberSession:
     _fetcher: Fetcher
 
     def __init__(
-        self, hello: Hello, transport: MemberTransport, timeouts: TimeoutOptions, max_bytes: float
+        self, hello: Hello, transport: MemberTransport, timeouts: TimeoutOptions, depth: FetchDepth
     ) -> None:
         self.final_error: Exception | None = None
         self.awaited = ""
@@ -93,7 +92,7 @@ class MemberSession:
         self._coordinators = CoordinatorLinks(replace(hello, settings=None), transport)
         self._settings = hello.settings
         self._timeouts = timeouts
-        self._depth = FetchDepth(max_bytes)
+        self._depth = depth
         self._membership: Membership | None = None
         self._earlier_memberships: list[Membership] = []  # They await checkpoints' outcomes.
         self._join: GroupJoin | None = None  # Until it has a result.

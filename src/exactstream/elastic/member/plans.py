@@ -52,11 +52,16 @@ class StepListener(Protocol):
 
 
 class FetchDepth:
-    """Estimates how many steps to fetch ahead. The estimates outlast a group."""
+    """Estimates how many steps to fetch ahead. The estimates outlast a group.
 
-    def __init__(self, max_bytes: float) -> None:
+    `max_bytes` and `prefetch_rows` bound the batches that the consumer has not taken, but it always
+    has two.
+    """
+
+    def __init__(self, max_bytes: float, prefetch_rows: int | None = None) -> None:
         self._max_bytes = max_bytes
-        self._step_seconds = self._step_bytes = 0.0
+        self._max_item_count = math.inf if prefetch_rows is None else prefetch_rows
+        self._step_seconds = self._step_bytes = self._step_item_count = 0.0
 
     def record_step_seconds(self, seconds: float) -> None:
         seconds = min(seconds, _AHEAD_SECONDS)
@@ -64,8 +69,9 @@ class FetchDepth:
             _SMOOTHING if self._step_seconds else 1
         )
 
-    def record_step_bytes(self, byte_count: int) -> None:
-        self._step_bytes = max(byte_count, self._step_bytes * (1 - _SMOOTHING))
+    def record_items(self, items: ReceivedItems) -> None:
+        self._step_bytes = max(items.byte_count, self._step_bytes * (1 - _SMOOTHING))
+        self._step_item_count = max(len(items.values), self._step_item_count * (1 - _SMOOTHING))
 
     def choose_depth(self, taken_count: int) -> int:
         """The depth grows with a group's steps, so that early plans do not delay the first ones."""
@@ -74,6 +80,7 @@ class FetchDepth:
             _MIN_DEPTH + 2 * taken_count,
             _AHEAD_SECONDS / self._step_seconds if self._step_seconds else math.inf,
             self._max_bytes / self._step_bytes if self._step_bytes else math.inf,
+            self._max_item_count / self._step_item_count if self._step_item_count else math.inf,
         )
         return max(_MIN_DEPTH, int(depth))
 
@@ -229,7 +236,7 @@ class PlanQueue:
                 return
             del self._fetches[fetch.plan.step]
             self.fetched_step = fetch.plan.next_step
-            self._depth.record_step_bytes(fetch.result.byte_count)
+            self._depth.record_items(fetch.result)
             self._listener.add_step(fetch.plan, fetch.result)
         if self._end and not self._fetches:
             self.has_ended = True

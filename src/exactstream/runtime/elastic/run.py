@@ -16,6 +16,7 @@ from exactstream.coordination.messages import ErrorDescription, RunSettings
 from exactstream.elastic.group_log import GroupLog
 from exactstream.elastic.member.group import JoinRequest
 from exactstream.elastic.member.member import MemberSession
+from exactstream.elastic.member.plans import FetchDepth
 from exactstream.elastic.messages import Hello, LaunchFailure, MemberPlan
 from exactstream.elastic.transport.network import ElasticNetwork
 from exactstream.errors import CoordinationError, GroupError
@@ -84,7 +85,8 @@ class ElasticRun(BaseRun):
                 worker_id, host_name, settings.compute_digest(), address, settings=settings
             )
             max_bytes = _FETCHED_SHARE * options.prefetch.max_bytes
-            self._session = session = MemberSession(hello, network, options.timeouts, max_bytes)
+            depth = FetchDepth(max_bytes, resources.pipeline.prefetch_rows)
+            self._session = session = MemberSession(hello, network, options.timeouts, depth)
             self.owners = OwnerRuntime(
                 resources, network.call_soon, session.send_to_leader, self._fail_soon
             )
