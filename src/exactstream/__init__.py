@@ -10,7 +10,7 @@ from exactstream.errors import (
     TooManyBadRowsError,
 )
 
-__version__ = "0.2.0"  # The build reads it from here.
+__version__ = "0.3.0"  # The build reads it from here.
 
 # These load on first use, so that a worker, a command or a child process imports only its part.
 _LAZY_MODULES = {
