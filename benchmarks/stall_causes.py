@@ -173,6 +173,7 @@ def main() -> int:
         proxies = {rank: stack.enter_context(run_fault_proxy(bucket)) for rank in (0, 1, ranks[-1])}
         environments = [proxies.get(rank, proxies[1]).bucket.environment for rank in ranks]
         job = StalledJob(directory, index_url, f"{bucket.url}/job", environments, arguments.packed)
+        job.hedges_requests = "store, one rank" not in arguments.cases
         stack.enter_context(job).wait_for_steps(1)
         has_passed = check_healthy_job(job, arguments.healthy_seconds)
         if arguments.prometheus:

@@ -117,8 +117,9 @@ def test_last_steps_after_a_takedown_do_not_blame_the_transform(job, cli):
     assert "takedown" in cli.get_error(*get_show_arguments(job, last_step), *get_data_options())
 
 
-def test_erased_row_in_the_place_of_padding_is_a_candidate(job, cli, monkeypatch):
-    monkeypatch.setattr(resume, "ORDER_VERSION", 4)
+@pytest.mark.parametrize("order_version", [4, 5])
+def test_erased_row_in_the_place_of_padding_is_a_candidate(job, cli, monkeypatch, order_version):
+    monkeypatch.setattr(resume, "ORDER_VERSION", order_version)
     index = job.index_locations["default"]
     arguments = {"transform": tokenize_row, "checkpoint_location": job.checkpoint_location}
     packing = PackingOptions(48, None, split_documents=False)

@@ -36,7 +36,9 @@ def scrape_stall_labels(job, rank):
 
 
 def wait_for_stall(job, cause, rank):
-    expected = {"cause": cause, "cause_rank": str(rank), "cause_host": socket.gethostname()}
+    """If `rank` is None, any may be named."""
+    expected = {"cause": cause, "cause_host": socket.gethostname()}
+    expected |= {} if rank is None else {"cause_rank": str(rank)}
     wait_until(lambda: expected.items() <= scrape_stall_labels(job, 0).items(), 60)
     return get_stall_line(job)
 
@@ -66,19 +68,24 @@ def test_stall_names_its_cause_and_rank(tmp_path, cause, is_packed, pattern):
         assert sum(bool(re.search(pattern, line)) for line in job.list_logged_stalls()) == 1
 
 
-def test_stall_names_the_object_that_is_read(tmp_path, bucket, fault_proxy):
+@pytest.mark.parametrize("hanging_count", [1, 2])
+def test_stall_names_the_object_that_is_read(tmp_path, bucket, fault_proxy, hanging_count):
     create_corpus(tmp_path, 300, create_row=create_text_row)
     with closing(open_store(f"{bucket.url}/data")) as store:
         for path in (tmp_path / "data").iterdir():
             store.upload_file(path.name, path)
     build_index(f"{bucket.url}/data", f"{bucket.url}/index")
-    environments = [bucket.environment, fault_proxy.bucket.environment]
-    with StalledJob(tmp_path, f"{bucket.url}/index", tmp_path / "job", environments, False) as job:
+    environments = [(bucket if hanging_count == 1 else fault_proxy.bucket).environment]
+    environments.append(fault_proxy.bucket.environment)
+    job = StalledJob(tmp_path, f"{bucket.url}/index", tmp_path / "job", environments, False)
+    job.hedges_requests = hanging_count == 2
+    with job:
         job.wait_for_steps(3)
         fault_proxy.clear_requests()
         fault_proxy.set_faults(failure="hang")
-        line = wait_for_stall(job, "store", 1)
-    match = re.search(r"the store: rank 1 on \S+ has been reading s3:/(\S+) for ([\d.]+) s$", line)
+        line = wait_for_stall(job, "store", 1 if hanging_count == 1 else None)
+    pattern = rf"the store: rank [{2 - hanging_count}-1] on \S+ has been reading s3:/(\S+)"
+    match = re.search(pattern + r" for ([\d.]+) s$", line)
     assert match[1] in {request.path for request in fault_proxy.get_requests()}
     assert float(match[2]) > 0
 

@@ -67,8 +67,7 @@ class Workload:
             global_batch_size=1,
             default_split_count=split_count,
             is_mixture=is_mixture,
-            # `_draw_batch_size` counts the tokens of overlong rows too.
-            drop_last=random.random() < 0.2 and (not packing or packing.overlong_rows == "split"),
+            drop_last=random.random() < 0.2,
             packing=packing,
         )
         # Only a corpus of more than 100 rows has steps that need no confirmation.
@@ -173,7 +172,15 @@ class Workload:
         ]
         batch_size = 1 + sum(item_counts) // self._random.randint(3, 12)
         if (packing := self._settings.packing) and packing.overlong_rows != "split":
-            item_counts.append(1)  # Overlong rows lose tokens.
+            truncates = packing.overlong_rows == "truncate"
+            item_counts += [  # Overlong rows lose tokens, at any sequence length.
+                max(
+                    1, sum(min(n, limit) for n in sizes if n and (truncates or n <= limit)) // limit
+                )
+                for epochs in self.lengths.values()
+                for sizes in epochs[:-1]
+                for limit in range(1, _MAX_SEQUENCE_LENGTH + 1)
+            ]
         return min(batch_size, *item_counts) if self._settings.drop_last else batch_size
 
     def _draw_lengths(self, row_count):

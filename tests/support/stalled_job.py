@@ -46,7 +46,13 @@ def create_transform(trigger_path):
 
 
 class StalledJob:
-    """Runs from `__enter__` to `__exit__`. `environments` has each rank's additional variables."""
+    """Runs from `__enter__` to `__exit__`. `environments` has each rank's additional variables.
+
+    Attributes:
+        hedges_requests: If true, the peers of a rank whose link hangs read for it.
+    """
+
+    hedges_requests = True
 
     def __init__(self, directory, index_location, checkpoint_location, environments, is_packed):
         context = multiprocessing.get_context("spawn")
@@ -125,8 +131,7 @@ class StalledJob:
             packing=PackingOptions(128, 0) if self.is_packed else None,
             collate=collate_rows,
             prefetch_rows=16,
-            # Otherwise the peers of a rank whose link hangs would read for it.
-            options=LoaderOptions(storage=StorageOptions(hedge_requests=False)),
+            options=LoaderOptions(storage=StorageOptions(hedge_requests=self.hedges_requests)),
             checkpoint_location=self.checkpoint_location,
             rank=rank,
             world_size=self.world_size,

@@ -60,7 +60,8 @@ class Group:
         """Return whether ranks without a barrier have drifted apart by `checkpoint_seconds`."""
         times = [*self.save_times[key], self.launch.simulation.scheduler.time][: len(self.members)]
         # The first report can arrive up to a message's latency sooner than the last.
-        return times[-1] - times[0] > self.launch.timeouts.checkpoint_seconds - 0.1
+        is_late = times[-1] - times[0] > self.launch.timeouts.checkpoint_seconds - 0.1
+        return is_late and self.launch.lag > 1
 
     def release_barrier(self):
         passed_count = min(member.finished_count for member in self.members) + self.launch.lag
