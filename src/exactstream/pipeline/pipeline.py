@@ -45,6 +45,7 @@ from exactstream.pipeline.step_queue import (
 )
 from exactstream.reading.memory import release_free_memory
 from exactstream.reading.read_queue import ReadRequest
+from exactstream.reading.tasks import RowTask
 from exactstream.storage.peer_reads import peer_reader
 from exactstream.storage.retry import find_blocking_read, timeout_handler
 from exactstream.storage.throttle import set_worker_count
@@ -93,7 +94,8 @@ def _count_tokens(step: Step) -> Any:
 class Pipeline:
     """Builds a rank's steps from `state` on. The public methods are for other threads.
 
-    The thread sleeps until one of them is called, a read or task finishes, or a read is due.
+    `_run_stages` lists the stages. The thread sleeps until a public method is called, a read or
+    task finishes, or a read is due.
 
     Attributes:
         consumed_step_count: The steps that no longer count towards the prefetch limits.
@@ -153,7 +155,7 @@ class Pipeline:
         # Taken from the inbox since the last `advance_rounds`, which sends the answer.
         self._unanswered_event: SummaryRequest | PhaseChange | None = None
         self._resume_block_step_count = -1  # The released steps at their last update.
-        self._status_time = 0.0
+        self._status_time = self._consumer_check_time = 0.0
         self._wake_time = math.inf  # When the thread last stopped waiting. Infinite while it waits.
         self._has_stopped = threading.Event()
         self._thread = threading.Thread(target=self._run, name="exactstream-prefetch", daemon=True)
@@ -192,6 +194,127 @@ class Pipeline:
         if threading.current_thread() is not self._thread:
             self._thread.join(_CLOSE_SECONDS)
 
+    def _run_stages(self) -> None:
+        """Move rows from the store to the `PipelineOutput`, until the last step or `stop`.
+
+        Remote reads and the pool's calls finish in other threads, so each stage takes what the
+        previous one has completed so far. The output's receiver exchanges and collates the steps.
+        """
+        if not self._wait_for_events(0.0):
+            return
+        self._output_steps(self._assemble_steps())  # This sets the first demand for rows.
+        while True:
+            task = self._plan_rows()  # Positions to blocks, by `RowPlan`.
+            has_read = self._read_blocks()  # From the store into the `BlockCache`.
+            idle_seconds = self._update_status(is_busy=has_read or bool(task))
+            if task:
+                self._processor.start_task(task, self.wake_thread)  # Decode and transform.
+            if self._probes.answer_requests(includes_samples=self._can_answer_samples()):
+                idle_seconds = 0.0
+            if not self._wait_for_events(idle_seconds):
+                return
+            self._processor.finish_tasks(should_wait=False)  # Classify failures, buffer results.
+            steps = self._assemble_steps()  # Mix and pack, by `Sequencer`.
+            self._output_steps(steps)
+
+    def _plan_rows(self) -> RowTask | None:
+        """Map the demanded positions to blocks, and return the next rows that can be decoded."""
+        return self._scheduler.take_task() if self._processor.has_capacity else None
+
+    def _read_blocks(self) -> bool:
+        """Submit reads with high latency, and perform others. Return whether one has finished."""
+        scheduler, has_finished, now = self._scheduler, False, time.monotonic()
+        for request in scheduler.take_reads(now):
+            read = request.read_source
+            name = scheduler.sequencer.source_names[request.source_index]
+            if self.settings.indexes[name].has_high_latency:
+                future = self._read_threads.submit_task(partial(self._run_read, read))
+                future.add_done_callback(partial(self._report_read, request))
+            else:
+                request.priority.mark_blocking()  # No step is built until this read returns.
+                scheduler.finish_read(request, read())
+                has_finished = True
+                if time.monotonic() > now + _STATUS_SECONDS:
+                    break
+        return has_finished
+
+    def _update_status(self, *, is_busy: bool) -> float:
+        """Publish the status if it is due. Return how long the thread may wait for an event."""
+        scheduler, processor, now = self._scheduler, self._processor, time.monotonic()
+        is_busy = is_busy or (processor.has_capacity and scheduler.can_advance)
+        self._is_waiting_for_planner = not is_busy and (
+            scheduler.is_waiting_for_planner or processor.gate.is_waiting_for_verdict
+        )
+        if not is_busy or now >= self._status_time:
+            self._status_time = now + _STATUS_SECONDS * is_busy
+            self._publish_status(*scheduler.measure_prefetch())
+        wake_time = min(scheduler.read_policy.next_time, self._consumer_check_time)
+        seconds = 0.0 if is_busy else max(0.0, wake_time - now)
+        is_polling = scheduler.sequencer.is_waiting_for_partition
+        return min(seconds, POLL_SECONDS) if is_polling else seconds
+
+    def _wait_for_events(self, wait_seconds: float) -> bool:
+        """Take the finished reads and the planner's events. Return whether to build more steps."""
+        if not self._has_more_steps():
+            return False
+        with suppress(Empty):
+            self._wake_time = math.inf
+            try:
+                event = self._inbox.get(timeout=wait_seconds if wait_seconds < math.inf else None)
+            finally:
+                self._wake_time = time.monotonic()
+            while not self._is_closed:
+                self._apply_event(event)
+                event = self._inbox.get_nowait()
+        if self._is_closed:
+            return False
+        self._consumer_check_time = self._output.check_consumer()
+        self._is_waiting_for_planner = False
+        return True
+
+    def _apply_event(self, event: PlannerEvent | _FinishedRead | None) -> None:
+        if isinstance(event, _FinishedRead):
+            self._scheduler.finish_read(event.request, event.future.result())
+        elif isinstance(event, ProbeRequest):
+            self._probes.add_request(event)
+        elif event is not None:
+            self._event_count += not isinstance(event, AuditorEvent)
+            if isinstance(event, SummaryRequest | PhaseChange):
+                self._unanswered_event = event
+            self._processor.handle_event(event)
+
+    def _assemble_steps(self) -> deque[Step]:
+        """Build the steps whose rounds are final, and choose how far to work ahead."""
+        gate = self._processor.gate
+        self._advance_rounds(now := time.monotonic())
+        while gate.apply_events():
+            self._advance_rounds(now)
+        if not gate.has_deferred_events:
+            self._unanswered_event = None
+        self._send_resume_blocks()
+        return self._scheduler.sequencer.builder.steps
+
+    def _output_steps(self, steps: deque[Step]) -> None:
+        sequencer, item_bytes = self._scheduler.sequencer, self._scheduler.item_bytes
+        while steps:
+            step = steps.popleft()
+            if not self._step_count or step.is_last_in_epoch:  # The metrics then include its reads.
+                self._publish_status(*self._scheduler.measure_prefetch())
+            if self._processor.long_rows:
+                self._processor.long_rows.save_started_rows(step.boundary)
+            item_count = len(step.rows)
+            byte_count = int(item_count * item_bytes)
+            self._unreleased_steps.append((step.boundary, step.global_item_count))
+            self._item_count += item_count
+            self._byte_count += byte_count
+            if self.settings.job.packing:
+                self._token_counts = (_count_tokens(step) + (self._token_counts or 0)).tolist()
+            totals = StepTotals(
+                sequencer.assembled_round, self._item_count, self._byte_count, self._token_counts
+            )
+            self._output.add_step(PrefetchedStep(step, None, byte_count, item_count, totals))
+            self._step_count += 1
+
     def _run(self) -> None:
         timeout_handler.set(self._output.report_read_timeout)
         self._produce_steps()
@@ -216,16 +339,9 @@ class Pipeline:
 
     def _produce_steps(self) -> None:
         try:
-            wait_seconds = 0.0
-            while self._has_more_steps():
-                self._handle_events(wait_seconds)
-                if self._is_closed:
-                    return
-                check_time = self._output.check_consumer()
-                wait_seconds = min(self._advance_scheduler(), max(0, check_time - time.monotonic()))
-                if self._probes.answer_requests(includes_samples=self._can_answer_samples()):
-                    wait_seconds = 0.0
-            self._end_steps(None)
+            self._run_stages()
+            if not self._has_more_steps():
+                self._end_steps(None)
         except BaseException as error:
             if not self._is_closed:
                 self._scheduler.flush_progress()
@@ -260,52 +376,6 @@ class Pipeline:
         self._publish_status(0, 0)
         self._output.end_steps(error)
 
-    def _handle_events(self, wait_seconds: float) -> None:
-        with suppress(Empty):
-            self._wake_time = math.inf
-            try:
-                event = self._inbox.get(timeout=wait_seconds if wait_seconds < math.inf else None)
-            finally:
-                self._wake_time = time.monotonic()
-            while not self._is_closed:
-                if isinstance(event, _FinishedRead):
-                    self._scheduler.finish_read(event.request, event.future.result())
-                elif isinstance(event, ProbeRequest):
-                    self._probes.add_request(event)
-                elif event is not None:
-                    self._event_count += not isinstance(event, AuditorEvent)
-                    if isinstance(event, SummaryRequest | PhaseChange):
-                        self._unanswered_event = event
-                    self._processor.handle_event(event)
-                event = self._inbox.get_nowait()
-
-    def _advance_scheduler(self) -> float:
-        """Output the final steps, and start reads and one task. Return how long to wait next."""
-        scheduler, processor = self._scheduler, self._processor
-        self._is_waiting_for_planner = False
-        processor.finish_tasks(should_wait=False)
-        self._advance_rounds(now := time.monotonic())
-        while processor.gate.apply_events():
-            self._advance_rounds(now)
-        if not processor.gate.has_deferred_events:
-            self._unanswered_event = None
-        self._send_resume_blocks()
-        self._output_steps()
-        has_capacity = processor.has_capacity
-        task = scheduler.take_task() if has_capacity else None
-        is_busy = self._start_reads(now) or bool(task) or (has_capacity and scheduler.can_advance)
-        self._is_waiting_for_planner = not is_busy and (
-            scheduler.is_waiting_for_planner or processor.gate.is_waiting_for_verdict
-        )
-        if not is_busy or now >= self._status_time:
-            self._status_time = now + _STATUS_SECONDS * is_busy
-            self._publish_status(*scheduler.measure_prefetch())
-        if task:
-            processor.start_task(task, self.wake_thread)
-        seconds = 0.0 if is_busy else max(0.0, scheduler.read_policy.next_time - now)
-        is_polling = scheduler.sequencer.is_waiting_for_partition
-        return min(seconds, POLL_SECONDS) if is_polling else seconds
-
     def _advance_rounds(self, now: float) -> None:
         while self._released_step_count < self.consumed_step_count:
             self._release_step()
@@ -316,23 +386,6 @@ class Pipeline:
         self.boundary, item_count = self._unreleased_steps.popleft()
         self._released_step_count += 1
         self._released_item_count += item_count
-
-    def _start_reads(self, now: float) -> bool:
-        """Submit reads with high latency, and perform others. Return whether one has finished."""
-        scheduler, has_finished = self._scheduler, False
-        for request in scheduler.take_reads(now):
-            read = request.read_source
-            name = scheduler.sequencer.source_names[request.source_index]
-            if self.settings.indexes[name].has_high_latency:
-                future = self._read_threads.submit_task(partial(self._run_read, read))
-                future.add_done_callback(partial(self._report_read, request))
-            else:
-                request.priority.mark_blocking()  # No step is built until this read returns.
-                scheduler.finish_read(request, read())
-                has_finished = True
-                if time.monotonic() > now + _STATUS_SECONDS:
-                    break
-        return has_finished
 
     def _run_read(self, read: Callable[[], Any]) -> Any:
         timeout_handler.set(self._output.report_read_timeout)
@@ -347,27 +400,6 @@ class Pipeline:
         future = self._read_threads.submit_task(partial(self._run_read, read))
         future.add_done_callback(self.wake_thread)
         return future
-
-    def _output_steps(self) -> None:
-        sequencer, item_bytes = self._scheduler.sequencer, self._scheduler.item_bytes
-        while sequencer.builder.steps:
-            step = sequencer.builder.steps.popleft()
-            if not self._step_count or step.is_last_in_epoch:  # The metrics then include its reads.
-                self._publish_status(*self._scheduler.measure_prefetch())
-            if self._processor.long_rows:
-                self._processor.long_rows.save_started_rows(step.boundary)
-            item_count = len(step.rows)
-            byte_count = int(item_count * item_bytes)
-            self._unreleased_steps.append((step.boundary, step.global_item_count))
-            self._item_count += item_count
-            self._byte_count += byte_count
-            if self.settings.job.packing:
-                self._token_counts = (_count_tokens(step) + (self._token_counts or 0)).tolist()
-            totals = StepTotals(
-                sequencer.assembled_round, self._item_count, self._byte_count, self._token_counts
-            )
-            self._output.add_step(PrefetchedStep(step, None, byte_count, item_count, totals))
-            self._step_count += 1
 
     def _send_resume_blocks(self) -> None:
         """Cover every checkpoint that the consumer can save before the next refill."""
