@@ -2,6 +2,8 @@
 
 import operator
 import shutil
+import threading
+from functools import cache, partial
 from itertools import islice
 from types import SimpleNamespace
 
@@ -16,9 +18,10 @@ from exactstream import (
     TransformOptions,
     remove_copies,
 )
-from exactstream.checkpoint.long_rows import delete_delivered_rows
+from exactstream.checkpoint.long_rows import delete_delivered_rows, write_long_row
 from exactstream.pipeline import long_rows
 from exactstream.storage import open_store
+from exactstream.storage.posix.store import PosixStore
 from tests.support.loader_jobs import create_corpus, wait_until
 
 ROW_COUNT, ROW_LENGTH, SPLIT_COUNT = 9, 1000, 4
@@ -41,7 +44,7 @@ class Job:
     def list_objects(self):
         return sorted(self.location.glob("long-rows/*/[0-9]*"))
 
-    def run_steps(self, count, *, elastic=False, **arguments):
+    def run_steps(self, count, *, elastic=False, handle_batch=lambda: None, **arguments):
         """Return the steps' sequences, and save a checkpoint after them."""
         self.row_ids.clear()
         options = LoaderOptions(transform=TransformOptions(process_count=0))
@@ -58,7 +61,10 @@ class Job:
             if elastic:
                 step = loader.resumed_checkpoint.step if loader.resumed_checkpoint else 0
                 loader.join_group(group_id=step, rank=0, world_size=1, step=step)
-            batches = list(islice(loader, count))
+            batches = []
+            for batch in islice(loader, count):
+                batches.append(batch)
+                handle_batch()
             if arguments.get("checkpoint_location", True):
                 loader.save_checkpoint(after_batch=batches[-1]).result()
         rows = (row for batch in batches for row in batch.rows)
@@ -140,6 +146,46 @@ def test_run_with_the_exclusions_deletes_tokens_that_were_saved_after_the_takedo
     arguments = {"global_batch_size": SPLIT_COUNT, "packing": job.packing}
     with Loader(source, transform=job.tokenize_row, checkpoint_location=job.location, **arguments):
         wait_until(lambda: not job.list_objects())
+
+
+@pytest.mark.parametrize("elastic", [False, True])
+@pytest.mark.parametrize("is_during_upload", [False, True])
+def test_live_job_saves_no_tokens_after_a_takedown(job, monkeypatch, elastic, is_during_upload):
+    write_object, uploads = PosixStore.write_object, []
+    take_down = cache(
+        partial(remove_copies, job.index_location, row_ids=[0], checkpoint_locations=[job.location])
+    )
+
+    def write_late(store, name, data):
+        if name.startswith("long-rows/") and is_during_upload:
+            uploads.append(take_down())
+        write_object(store, name, data)
+
+    def write_row(*arguments):
+        if is_armed.is_set() and not is_during_upload:
+            uploads.append(take_down())
+        if is_armed.is_set():
+            write_long_row(*arguments)
+
+    is_armed = threading.Event()
+    monkeypatch.setattr(PosixStore, "write_object", write_late)
+    monkeypatch.setattr(long_rows.long_rows, "write_long_row", write_row)
+    job.run_steps(110, elastic=elastic, handle_batch=is_armed.set)
+    assert uploads
+    assert not job.list_objects()
+
+
+@pytest.mark.parametrize("elastic", [False, True])
+def test_launch_with_the_exclusions_of_a_takedown_saves_tokens(job, elastic):
+    job.run_steps(1)
+    remove_copies(job.index_location, row_ids=[0], checkpoint_locations=[job.location])
+    job.index_location = Source(job.index_location, excluded_row_ids=[0])
+    job.run_steps(
+        110,
+        elastic=elastic,
+        handle_batch=lambda: wait_until(lambda: any(job.location.glob("takedowns/approvals/*"))),
+    )
+    assert job.list_objects()
 
 
 def test_rows_with_payloads_are_not_saved(job):

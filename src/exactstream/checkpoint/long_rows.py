@@ -5,6 +5,7 @@ The objects only save time. A reader accepts one only if a cursor has the checks
 
 import io
 from collections.abc import Container
+from typing import NamedTuple
 
 import numpy as np
 import xxhash
@@ -12,39 +13,58 @@ import xxhash
 from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.names import LONG_ROW_DIRECTORY, is_own_name
+from exactstream.checkpoint.takedowns import is_approved
 from exactstream.order.packing.token_rows import TokenArray, compute_token_checksum
-from exactstream.order.state import JobState
+from exactstream.order.state import JobState, SourceSettings
 from exactstream.storage import Store
 
 _DIGEST_BYTES = 8
 
 
-def get_row_directory(row_key: object) -> str:
-    return f"{LONG_ROW_DIRECTORY}/{xxhash.xxh3_128_hexdigest(repr(row_key).encode())}"
+class LongRow(NamedTuple):
+    source: SourceSettings
+    transform_version: str | None
+    row_id: int
+
+    @property
+    def directory(self) -> str:
+        source = self.source
+        key = (source.name, source.fingerprint, source.columns, self.transform_version, self.row_id)
+        return f"{LONG_ROW_DIRECTORY}/{xxhash.xxh3_128_hexdigest(repr(key).encode())}"
 
 
 def write_long_row(
-    store: Store, directory: str, tokens: TokenArray, checksum: int, step: int
+    store: Store, row: LongRow, tokens: TokenArray, checksum: int, step: int
 ) -> None:
-    """`step` is the first whose checkpoint refers to `checksum`."""
+    """`step` is the first whose checkpoint refers to `checksum`.
+
+    A takedown writes its record before it deletes the rows. It therefore either deletes this
+    object, or the second check finds its record.
+    """
+    if not is_approved(store, row.source):
+        return
     if not tokens.dtype.names and not (tokens >> 16).any():
         tokens = tokens.astype(np.uint16)
     np.lib.format.write_array(file := io.BytesIO(), tokens, allow_pickle=False)
     file.write(xxhash.xxh3_64_digest(file.getbuffer()))
-    store.write_object(f"{directory}/{step}-{checksum}", file.getvalue())
+    name, is_kept = f"{row.directory}/{step}-{checksum}", False
+    try:
+        store.write_object(name, file.getvalue())
+        is_kept = is_approved(store, row.source)
+    finally:
+        if not is_kept:
+            store.delete_objects([name])
 
 
-def read_long_row(
-    store: Store, directory: str, row_id: int, checksums: Container[int]
-) -> TokenArray | None:
+def read_long_row(store: Store, row: LongRow, checksums: Container[int]) -> TokenArray | None:
     """Return the row's tokens, if an intact object has one of `checksums`."""
-    for name, size, _ in store.poll_objects(directory):
+    for name, size, _ in store.poll_objects(row.directory):
         if is_own_name(name) and (checksum := _parse_name(name)[1]) in checksums:
             data = store.read_range(name, 0, size)
             if xxhash.xxh3_64_digest(memoryview(data)[:-_DIGEST_BYTES]) == data[-_DIGEST_BYTES:]:
                 tokens = np.lib.format.read_array(io.BytesIO(data), allow_pickle=False)
                 tokens = tokens if tokens.dtype.names else tokens.astype(np.int32, copy=False)
-                if compute_token_checksum(row_id, tokens) == checksum:
+                if compute_token_checksum(row.row_id, tokens) == checksum:
                     return tokens
     return None
 

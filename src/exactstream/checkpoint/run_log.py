@@ -108,7 +108,7 @@ class LogUser:
         return point._replace(weight_requests=tuple(requests)) if requests else point
 
     def delete_row_caches(self) -> None:
-        """A run that lacked a takedown's exclusions may have saved those rows' tokens after it."""
+        """A worker may have been killed after an upload of tokens that a takedown has missed."""
         delete_row_caches(self.store)
         if self._run.corpora and self._run.settings.packing and self._reader.has_removed_rows:
             self.store.delete_objects(list_long_rows(self.store))

@@ -1,7 +1,9 @@
 """Keeps the takedowns that a job has seen, so that no other index delivers their rows to it.
 
 A *record* describes the erased rows of one index location. A *result* lists those that one build of
-another location has, so that a resume searches no build again. See journal/takedown-records.md.
+another location has, so that a resume searches no build again. An *approval* says that a source's
+exclusions cover a set of records, so that its workers may save rows.
+See journal/takedown-records.md.
 """
 
 from collections.abc import Callable, Mapping
@@ -31,6 +33,18 @@ class TakedownTiming(Enum):
 
 def get_takedown_name(record_key: str) -> str:
     return f"{TAKEDOWN_DIRECTORY}/{record_key}"
+
+
+def _get_approval_name(source: SourceSettings, record_names: list[str]) -> str:
+    key = (source.fingerprint, source.selection_key, source.exclusion_key, record_names)
+    return f"{TAKEDOWN_DIRECTORY}/approvals/{compute_checksum(repr(key).encode())}"
+
+
+def is_approved(store: Store, source: SourceSettings) -> bool:
+    """Return whether a launch has found that `source` has no row of any record in `store`."""
+    names = {info.name for info in store.list_objects(TAKEDOWN_DIRECTORY)}
+    record_names = sorted(filter(is_own_name, names))
+    return not record_names or _get_approval_name(source, record_names) in names
 
 
 def check_takedowns(
@@ -91,6 +105,9 @@ def check_takedowns(
 
     used_sources = [source for source in sources if source.is_used]
     map_requests(check_other_records, used_sources, is_concurrent=is_concurrent)
+    if record_names and settings.packing:  # Only such a job saves rows.
+        approvals = {_get_approval_name(source, record_names) for source in used_sources}
+        unwritten |= dict.fromkeys(approvals - stored_names, partial(bytes))
     return unwritten
 
 

@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 import numpy as np
 
 from exactstream.checkpoint import long_rows
+from exactstream.checkpoint.long_rows import LongRow
 from exactstream.errors import ExactStreamError
 from exactstream.order.packing.token_rows import TokenArray, compute_token_checksum
 from exactstream.order.queues import TOKEN_CHECKSUM
@@ -42,7 +43,7 @@ class LongRows:
     def __init__(self, settings: PipelineSettings, sequencer: Sequencer) -> None:
         self._settings, self._sequencer = settings, sequencer
         # By checksum. The buffer holds the tokens until the row is delivered.
-        self._unsaved: dict[int, tuple[str, weakref.ref[TokenArray]]] = {}
+        self._unsaved: dict[int, tuple[LongRow, weakref.ref[TokenArray]]] = {}
         self._thread = DaemonThreadPool(1, "long-rows", shrinks=True)
         self._deletion_time = 0.0
 
@@ -62,8 +63,7 @@ class LongRows:
                 offset, ranges = offsets.item(index), buffer.token_ranges.list_ranges()
                 read = partial(
                     long_rows.read_long_row,
-                    directory=self._get_directory(task, offset),
-                    row_id=task.row_ids.item(offset),
+                    row=self._get_row(task, offset),
                     checksums={*checksums.tolist(), *ranges[:, -1].tolist()},
                 )
                 if (tokens := self._use_store(read)) is not None:
@@ -75,32 +75,30 @@ class LongRows:
         for offset in offsets.tolist() if seconds >= _MIN_TRANSFORM_SECONDS else ():
             if (tokens := values[offset]) is None or len(tokens) < _MIN_TOKEN_COUNT:
                 continue
-            directory = self._get_directory(task, offset)
-            checksum = compute_token_checksum(task.row_ids.item(offset), tokens)
+            row = self._get_row(task, offset)
+            checksum = compute_token_checksum(row.row_id, tokens)
             ranges = self._sequencer.buffer.token_ranges.list_ranges()
             if offset not in task.divided_offsets:
-                self._unsaved[checksum] = directory, weakref.ref(tokens)
+                self._unsaved[checksum] = row, weakref.ref(tokens)
             elif ((ranges[:, -1] == checksum) & (ranges[:, 1] == ranges[:, 2])).any():
                 # Of the workers that have its parts, the one with the last saves it.
-                self._save_row(
-                    directory, tokens, checksum, self._sequencer.builder.boundary.step + 2
-                )
+                self._save_row(row, tokens, checksum, self._sequencer.builder.boundary.step + 2)
 
     def save_started_rows(self, boundary: StepBoundary) -> None:
         """Call this for each built step."""
-        for checksum, (directory, reference) in list(self._unsaved.items()):
+        for checksum, (row, reference) in list(self._unsaved.items()):
             if (tokens := reference()) is None:
                 del self._unsaved[checksum]
             elif checksum in boundary.cursors.values[:, TOKEN_CHECKSUM]:
                 del self._unsaved[checksum]
-                self._save_row(directory, tokens, checksum, boundary.step)
+                self._save_row(row, tokens, checksum, boundary.step)
 
-    def _save_row(self, directory: str, tokens: TokenArray, checksum: int, step: int) -> None:
+    def _save_row(self, row: LongRow, tokens: TokenArray, checksum: int, step: int) -> None:
         reference = weakref.ref(tokens)  # A slow store must not keep delivered rows in memory.
 
         def write_row(store: Store) -> None:
             if (held := reference()) is not None:
-                long_rows.write_long_row(store, directory, held, checksum, step)
+                long_rows.write_long_row(store, row, held, checksum, step)
             if (now := time.monotonic()) >= self._deletion_time:
                 self._deletion_time = now + _DELETION_SECONDS
                 count = self._settings.estimate_pipeline_count(self._sequencer.split_count)
@@ -109,11 +107,10 @@ class LongRows:
 
         self._thread.submit_task(partial(self._use_store, write_row))
 
-    def _get_directory(self, task: RowTask, offset: int) -> str:
+    def _get_row(self, task: RowTask, offset: int) -> LongRow:
         job, source_index = self._settings.job, task.source_indices.item(offset)
         source = self._sequencer.schedule.phase.sources[source_index].settings
-        key = (source.name, source.fingerprint, source.columns, job.transform_version)
-        return long_rows.get_row_directory((*key, task.row_ids.item(offset)))
+        return LongRow(source, job.transform_version, task.row_ids.item(offset))
 
     def _use_store(self, function: Callable[[Store], T]) -> T | None:
         options = next(iter(self._settings.indexes.values())).storage_options
