@@ -1,8 +1,10 @@
 """A garbage collection while another thread's stack is read can crash Python 3.11."""
 
 import gc
+import os
 import sys
 import threading
+import traceback
 
 import pytest
 
@@ -34,3 +36,31 @@ def test_no_collection_starts_during_the_walk():
         thread.join()
     assert (len(stack), stack[-1][0].co_name) == (12, "descend")
     assert callers.isdisjoint({"walk_stack", "<listcomp>"})
+
+
+def call_during_walk(monkeypatch, function):
+    """Stands for another thread that gets the GIL meanwhile."""
+    monkeypatch.setattr(traceback, "walk_stack", lambda _: function() or ())
+    read_thread_stack(threading.get_ident(), 1)
+    monkeypatch.undo()
+
+
+def test_trainer_may_disable_collection_during_the_walk(monkeypatch):
+    thresholds = gc.get_threshold()
+    try:
+        call_during_walk(monkeypatch, gc.disable)
+        assert (gc.isenabled(), gc.get_threshold()) == (False, thresholds)
+    finally:
+        gc.enable()
+
+
+def test_fork_during_the_walk_collects_garbage(monkeypatch):
+    thresholds, statuses = gc.get_threshold(), []
+
+    def run_fork():
+        if not (process_id := os.fork()):
+            os._exit((gc.isenabled(), gc.get_threshold()) != (True, thresholds))
+        statuses.append(os.waitpid(process_id, 0)[1])
+
+    call_during_walk(monkeypatch, run_fork)
+    assert statuses == [0]

@@ -22,15 +22,24 @@ _INSPECTED_FRAME_COUNT = 5
 _COLLECTIVE_NAME = re.compile(r"(?i)barrier|all_?(reduce|gather)|reduce_scatter|should_commit")
 _COLLECTIVE_PATH = re.compile(r"/(distributed_c10d|multihost_utils|testing/(barrier|quorum))\.py\Z")
 _collection_lock = threading.Lock()
+_suspended_threshold = 0  # That of the youngest generation, while a stack is read.
 
 
-def _replace_lock() -> None:
+def _restore_threshold() -> None:
+    global _suspended_threshold
+    if _suspended_threshold:
+        gc.set_threshold(_suspended_threshold)
+    _suspended_threshold = 0
+
+
+def _reset_fork() -> None:
     """Acquiring the lock before a fork instead would deadlock with that of `ipc.child_process`."""
     global _collection_lock
     _collection_lock = threading.Lock()
+    _restore_threshold()
 
 
-os.register_at_fork(after_in_child=_replace_lock)
+os.register_at_fork(after_in_child=_reset_fork)
 
 
 def read_thread_stack(thread_id: int, frame_count: int) -> list[tuple[CodeType, int]]:
@@ -38,17 +47,19 @@ def read_thread_stack(thread_id: int, frame_count: int) -> list[tuple[CodeType, 
 
     Python 3.11 can collect garbage while it creates a frame object. If a finalizer then releases
     the GIL, that thread can leave the frame, and the interpreter crashes or deadlocks.
+    A threshold of 0 prevents that, whereas `gc.disable` would race with the trainer's own calls.
     """
+    global _suspended_threshold
     with _collection_lock:
-        if is_guarded := sys.version_info < (3, 12) and gc.isenabled():
-            gc.disable()
+        if sys.version_info < (3, 12):
+            _suspended_threshold = gc.get_threshold()[0]
+            gc.set_threshold(0)
         try:
             frame = sys._current_frames().get(thread_id)
             frames = islice(traceback.walk_stack(frame), frame_count) if frame else ()
             return [(frame.f_code, line) for frame, line in frames]
         finally:
-            if is_guarded:
-                gc.enable()
+            _restore_threshold()
 
 
 @lru_cache(maxsize=1024)
