@@ -6,6 +6,12 @@
 the files are bad. A step has 245,760 rows, and each launch but the last ends with SIGKILL. Four of 16 builders are killed, rank 0 first, and one of them never returns.
 The index must have the fingerprint of an undisturbed build.
 
+## The real row count
+
+**Question for a cluster.** Do 128 builders on an S3 server repeat at most 15% of their work when a quarter of them are killed, and are an epoch at 1,024 and 384 workers, an
+append and a takedown exact at 2.4 billion rows? One machine cannot answer it: the run needs 23 CPU hours, 265 GB of disk and memory for 1,024 workers. The smallest cluster
+that holds the workers and their logs has 32 machines of 8 cores, and 16 storage servers.
+
 ## A tenth
 
 One run at c691f67a on an idle AMD EPYC with 32 hardware threads and a local disk. The limit is the time of zstd and msgspec alone, measured on one thread and divided by 32.

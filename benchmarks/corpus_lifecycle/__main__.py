@@ -7,19 +7,19 @@ At full size, run this on every machine, with the store's settings in the enviro
     python -m benchmarks.corpus_lifecycle DIRECTORY --location s3://BUCKET/PREFIX \\
         --hosts HOST... --host-index INDEX --port 7100 --world-sizes 1024 384 1024 384
 
-The first host verifies. It needs 60 bytes of disk for each row, half of them in TMPDIR.
-The location needs 50.
+The hosts need 60 bytes of disk for each row, half of them in TMPDIR. The location needs 50.
+After a failure, the same commands continue with the phase that failed.
 `--text-bytes 16650` gives the rows of a 40 TB corpus, and so extrapolates to that size.
 """
 
 import argparse
 import json
+import secrets
 import shutil
 import subprocess
-import tempfile
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, suppress
 from functools import partial
 from multiprocessing import get_context
 from os import environ
@@ -27,16 +27,15 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
-import zstandard
 
-from benchmarks.corpus_lifecycle import builder, report
+from benchmarks.corpus_lifecycle import builder, report, verifier
 from benchmarks.corpus_lifecycle.corpus import FIRST_FILE_PATTERN, Corpus
 from benchmarks.corpus_lifecycle.phases import PhaseRunner, PhaseUsage
 from benchmarks.harness.checks import check_answer
 from exactstream.errors import DataError
 from exactstream.index import open_index
 from exactstream.index.building.task_runner import count_available_cores
-from exactstream.storage import open_object, open_store
+from exactstream.storage import open_store
 from exactstream.testing.barrier import Barrier
 from exactstream.threads import map_requests
 from tests.support.minio import find_free_port, run_minio_server
@@ -51,8 +50,8 @@ def parse_arguments() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     add = parser.add_argument
-    add("directory", type=Path, help="a new local directory, which is deleted after a success")
-    add("--location", help="a new location that all hosts share (default: in the directory)")
+    add("directory", type=Path, help="a local directory, which is deleted after a success")
+    add("--location", help="a location that all hosts share (default: in the directory)")
     add("--minio", action="store_true", help="start a MinIO server for the location")
     add("--scale", type=float, default=1, help="of 2.4 billion rows in 60,000 files")
     add("--files", type=int, help="instead of the count that follows from --scale")
@@ -76,6 +75,17 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
+class Progress(msgspec.Struct):
+    """The results of the finished stages, which the location keeps for a restart."""
+
+    stage_count: int = 0
+    rows: list[list] = []
+    cpu_seconds: dict[str, float] = {}
+    task_bytes: dict[str, dict[str, int]] = {}
+    build_seconds: float = 0
+    fingerprint: str = ""
+
+
 class Lifecycle:
     """Every host calls the same methods. Rank r of a phase runs on host r modulo the host count."""
 
@@ -92,47 +102,71 @@ class Lifecycle:
             arguments.text_bytes,
         )
         self._decode_seconds, self._encode_seconds = self._corpus.measure_codec_seconds()
-        self._rows: list[list] = []
-        self._cpu_seconds: dict[str, float] = {}
-        self._task_bytes: dict[str, Counter[str]] = {}
+        self._progress = Progress()
+        with suppress(FileNotFoundError):
+            self._progress = msgspec.json.decode(self._store.read_object("progress"), type=Progress)
+        self._rows, self._cpu_seconds = self._progress.rows, self._progress.cpu_seconds
+        self._world_sizes = arguments.world_sizes or [self._cores, max(1, self._cores * 3 // 8)] * 2
+        self._erased_ids = np.random.default_rng(1).choice(
+            self._corpus.file_offsets[-1], arguments.erased_rows, False
+        )
 
-    def run_phases(self) -> None:
-        corpus, cpu_seconds = self._corpus, self._cpu_seconds
-        self._write_files(range(corpus.file_count))
-        seconds = self._build_index("Build", f"{self._location}/undisturbed", corpus.row_count)
-        with open_index(f"{self._location}/undisturbed") as index:
-            fingerprint = index.fingerprint
-        self._barrier.wait()
+    def run_stages(self) -> None:
+        corpus, show = self._corpus, ["show", self._index]
+        stages = [
+            partial(self._write_files, range(corpus.file_count)),
+            self._build_undisturbed,
+            self._build_with_kills,
+            *(partial(self._run_launch, number + 1) for number in range(len(self._world_sizes))),
+            partial(self._write_files, range(corpus.file_count, len(corpus.file_offsets) - 1)),
+            partial(self._build_index, "Append 1%", self._index, corpus.row_count // 100),
+            self._take_rows_down,
+            partial(self._run_alone, "show --row", [*show, "--row", corpus.row_count]),
+            partial(self._run_alone, "show --file", [*show, "--file", "a-000003.jsonl.zst"]),
+            self._verify_epoch,
+        ]
+        for run_stage in stages[self._progress.stage_count :]:
+            run_stage()
+            self._barrier.wait()
+            self._progress.stage_count += 1
+            if self._is_first:
+                self._store.write_object("progress", msgspec.json.encode(self._progress))
+        if self._is_first:
+            self._print_report()
+            self._check_index(self._erased_ids)
+            print("PASSED")
+
+    def _print_report(self) -> None:
+        corpus, seconds = self._corpus, dict(self._cpu_seconds)
+        report.print_time_table(self._rows, self._cores)
+        seconds["Epoch"] = sum(seconds[name] for name in seconds if name.startswith("Launch"))
+        scaled = {name: seconds[name] for name in ("Build", "Epoch", "Append 1%", "verify")}
+        report.print_extrapolation(scaled, corpus.row_count, len(corpus.encode_rows(np.array([0]))))
+        task_bytes = map(self._progress.task_bytes.get, ("Build", "Build with kills"))
+        report.print_repeated_work(*map(Counter, task_bytes))
+
+    def _build_undisturbed(self) -> None:
+        location = f"{self._location}/undisturbed"
+        self._progress.build_seconds = self._build_index("Build", location, self._corpus.row_count)
+        with open_index(location) as index:
+            self._progress.fingerprint = index.fingerprint
+
+    def _build_with_kills(self) -> None:
         if self._is_first:
             self._store.delete_directory("undisturbed")
-        self._build_index("Build with kills", self._index, corpus.row_count, seconds)
+        seconds = self._progress.build_seconds
+        self._build_index("Build with kills", self._index, self._corpus.row_count, seconds)
         with open_index(self._index) as index:
-            check_answer(index.fingerprint == fingerprint, "the undisturbed fingerprint")
-        launch_names = self._deliver_epoch()
-        self._write_files(range(corpus.file_count, len(corpus.file_offsets) - 1))
-        self._build_index("Append 1%", self._index, corpus.row_count // 100)
-        erased_ids = self._take_rows_down()
-        self._run_alone("show --row", ["show", self._index, "--row", corpus.row_count])
-        self._run_alone("show --file", ["show", self._index, "--file", "a-000003.jsonl.zst"])
-        self._gather_logs()
-        self._verify_epoch()
-        if self._is_first:
-            self._check_index(erased_ids)
-            report.print_time_table(self._rows, self._cores)
-            cpu_seconds["Epoch"] = sum(map(cpu_seconds.get, launch_names))
-            scaled = {name: cpu_seconds[name] for name in ("Build", "Epoch", "Append 1%", "verify")}
-            row_bytes = len(corpus.encode_rows(np.array([0])))
-            report.print_extrapolation(scaled, corpus.row_count, row_bytes)
-            report.print_repeated_work(*map(self._task_bytes.get, ("Build", "Build with kills")))
-            print("PASSED")
+            check_answer(index.fingerprint == self._progress.fingerprint, "an equal fingerprint")
 
     def _list_own_ranks(self, count: int) -> range:
         return range(self._arguments.host_index, count, self._host_count)
 
     def _start_phase(self, world_size: int = 1) -> PhaseRunner:
+        run_id = self._exchange_values("run", secrets.token_hex(4), str)[0]
         self._barrier.wait()
         host = self._arguments.hosts[self._arguments.host_index]
-        variables = {"EXACTSTREAM_HOST": host, "EXACTSTREAM_RUN_ID": f"phase-{len(self._rows)}"}
+        variables = {"EXACTSTREAM_HOST": host, "EXACTSTREAM_RUN_ID": run_id, "PYTHONHASHSEED": "0"}
         return PhaseRunner({"WORLD_SIZE": str(world_size), "OPENBLAS_NUM_THREADS": "1"} | variables)
 
     def _exchange_values(self, kind: str, value: object, value_type: type) -> list:
@@ -186,40 +220,34 @@ class Lifecycle:
                         start_rank(rank)
             runner.wait_for_exit()
             counts = self._exchange_values("tasks", builder.count_task_bytes(task_log), dict)
-            self._task_bytes[name] = sum(map(Counter, counts), Counter())
+            self._progress.task_bytes[name] = dict(sum(map(Counter, counts), Counter()))
             codec_seconds = self._decode_seconds + self._encode_seconds
             return self._finish_phase(name, runner, row_count * codec_seconds)
 
-    def _deliver_epoch(self) -> list[str]:
-        """Each launch but the last ends with SIGKILL in a step. Return the phases' names."""
-        arguments, names = self._arguments, []
-        world_sizes = arguments.world_sizes or [self._cores, max(1, self._cores * 3 // 8)] * 2
+    def _run_launch(self, number: int) -> None:
+        """Each launch of the epoch but the last ends with SIGKILL in a step."""
+        arguments, launch_count = self._arguments, len(self._world_sizes)
+        world_size = self._world_sizes[number - 1]
         step_count = self._corpus.row_count // arguments.global_batch_size
-        for number, world_size in enumerate(world_sizes, 1):
-            port = self._exchange_values("port", find_free_port(), int)[0]
-            command = ["consume", self._index, "--log-directory", self._logs, "--log-level=error"]
-            command += ["--checkpoint-location", f"{self._location}/checkpoints"]
-            command += ["--checkpoint-interval", arguments.checkpoint_interval]
-            command += ["--global-batch-size", arguments.global_batch_size]
-            command += ["--split-count", arguments.split_count] * bool(arguments.split_count)
-            command += ["--barrier", f"{arguments.hosts[0]}:{port}"]
-            if is_killed := number < len(world_sizes):
-                command += [
-                    f"--inject-fault=kill:mid-step:{step_count * number // len(world_sizes)}"
-                ]
-            with self._start_phase(world_size) as runner:
-                for rank in self._list_own_ranks(world_size):
-                    runner.start_rank(rank, command)
-                runner.wait_for_exit(allows_kill=is_killed)
-                names.append(f"Launch {number}, {world_size} workers")
-                row_count = self._corpus.row_count / len(world_sizes)
-                self._finish_phase(names[-1], runner, row_count * self._decode_seconds)
-        return names
+        port = self._exchange_values("port", find_free_port(), int)[0]
+        command = ["consume", self._index, "--log-directory", self._logs, "--log-level=error"]
+        command += ["--checkpoint-location", f"{self._location}/checkpoints"]
+        command += ["--checkpoint-interval", arguments.checkpoint_interval]
+        command += ["--global-batch-size", arguments.global_batch_size]
+        command += ["--split-count", arguments.split_count] * bool(arguments.split_count)
+        command += ["--barrier", f"{arguments.hosts[0]}:{port}"]
+        if is_killed := number < launch_count:
+            command += [f"--inject-fault=kill:mid-step:{step_count * number // launch_count}"]
+        with self._start_phase(world_size) as runner:
+            for rank in self._list_own_ranks(world_size):
+                runner.start_rank(rank, command)
+            runner.wait_for_exit(allows_kill=is_killed)
+            seconds = self._corpus.row_count / launch_count * self._decode_seconds
+            self._finish_phase(f"Launch {number}, {world_size} workers", runner, seconds)
 
-    def _take_rows_down(self) -> np.ndarray:
+    def _take_rows_down(self) -> None:
         """Every host runs the command."""
-        row_count, path = self._corpus.file_offsets[-1], self._arguments.directory / "erased.npy"
-        row_ids = np.random.default_rng(1).choice(row_count, self._arguments.erased_rows, False)
+        row_ids, path = self._erased_ids, self._arguments.directory / "erased.npy"
         np.save(path, row_ids)
         command = ["remove-copies", self._index, "--row-id-file", path]
         command += ["--checkpoint-location", f"{self._location}/checkpoints"]
@@ -229,57 +257,40 @@ class Lifecycle:
             block_length = max(1, _BLOCK_BYTES // (self._corpus.text_bytes + 32))
             seconds = len(row_ids) * block_length * (self._decode_seconds + self._encode_seconds)
             self._finish_phase(f"Take down {len(row_ids):,} rows", runner, seconds)
-        return row_ids
 
-    def _run_alone(self, name: str, command: list, min_cpu_seconds: float = 0) -> str:
-        """Return the first host's output."""
-        path = self._arguments.directory / "output"
-        with self._start_phase() as runner, path.open("w") as output:
+    def _run_alone(self, name: str, command: list) -> None:
+        with self._start_phase() as runner:
             if self._is_first:
-                runner.start_rank(0, command, stdout=output)
+                runner.start_rank(0, command, stdout=subprocess.DEVNULL)
                 runner.wait_for_exit()
-            self._finish_phase(name, runner, min_cpu_seconds)
-        return path.read_text()
-
-    def _gather_logs(self) -> None:
-        def upload_log(path: Path) -> None:
-            with path.open("rb") as log, tempfile.NamedTemporaryFile() as file:
-                zstandard.ZstdCompressor(1).copy_stream(log, file)
-                file.flush()
-                self._store.upload_file(f"logs/{path.name}", file.name)
-
-        def download_log(name: str) -> None:
-            with (
-                open_object(self._store, name) as file,
-                (self._logs.parent / name).open("wb") as log,
-            ):
-                zstandard.ZstdDecompressor().copy_stream(file, log)
-
-        options = {"is_concurrent": True, "max_thread_count": self._arguments.cores}
-        if not self._is_first:
-            map_requests(upload_log, list(self._logs.glob("*")), **options)
-        self._barrier.wait()
-        if self._is_first:
-            map_requests(download_log, [n for n, _ in self._store.list_objects("logs")], **options)
+            self._finish_phase(name, runner, 0)
 
     def _verify_epoch(self) -> None:
-        corpus = self._corpus
+        arguments, corpus, module = self._arguments, self._corpus, "exactstream"
         command = ["verify", self._logs, "--data", corpus.location, "--pattern", FIRST_FILE_PATTERN]
         command += ["--checkpoint-location", f"{self._location}/checkpoints", "--json"]
-        command += ["--processes", self._arguments.cores]
-        seconds = corpus.row_count * self._decode_seconds * self._host_count
-        if output := self._run_alone("verify", command, seconds):
-            result, bounds = json.loads(output), corpus.file_offsets[: corpus.file_count + 1]
-            files = map(np.arange, bounds[:-1], bounds[1:])
-            bad_count = sum(int(corpus.find_bad_rows(row_ids).sum()) for row_ids in files)
-            counts = result["epochs"][0]["delivered_row_count"], result["listed_bad_row_count"]
-            check_answer(
-                counts == (corpus.row_count - bad_count, bad_count),
-                f"{bad_count} bad rows, got {counts}",
-            )
+        command += ["--processes", arguments.cores]
+        if self._host_count > 1:
+            host = arguments.hosts[arguments.host_index]
+            own_addresses = [f"{host}:{find_free_port()}" for _ in range(2)]
+            pairs = self._exchange_values("addresses", own_addresses, list[str])
+            command = [pairs[0][0], *(pair[1] for pair in pairs), "--", *command]
+            module = verifier.__name__
+        path = arguments.directory / "verify.json"
+        with self._start_phase() as runner, path.open("w") as output:
+            runner.start_rank(arguments.host_index, command, module, stdout=output)
+            runner.wait_for_exit()
+            self._finish_phase("verify", runner, corpus.row_count * self._decode_seconds)
+        result, bad_count = json.loads(path.read_text()), corpus.count_bad_rows()
+        counts = result["epochs"][0]["delivered_row_count"], result["listed_bad_row_count"]
+        expected_counts = corpus.row_count - bad_count, bad_count
+        check_answer(counts == expected_counts, f"{expected_counts} rows, got {counts}")
+        if self._is_first:
             print(
                 f"{counts[0]:,} rows delivered once, {bad_count:,} bad rows listed, "
-                f"{result['replayed_step_count']} replayed steps compared"
+                f"{result['replayed_step_count']} replayed steps compared. The runs ended so: "
+                + "; ".join(f"{run['outcome']} at {run['stop_step']}" for run in result["runs"]),
+                flush=True,
             )
 
     def _check_index(self, erased_ids: np.ndarray) -> None:
@@ -314,7 +325,7 @@ class Lifecycle:
 def main() -> None:
     arguments = parse_arguments()
     arguments.directory = arguments.directory.resolve()
-    arguments.directory.mkdir(parents=True)
+    arguments.directory.mkdir(parents=True, exist_ok=True)
     with ExitStack() as stack:
         location = arguments.location or str(arguments.directory / "store")
         if arguments.minio:
@@ -323,12 +334,10 @@ def main() -> None:
             ).create_bucket()
             environ.update(bucket.environment)
             location = bucket.url
-        with closing(open_store(location)) as store:
-            check_answer(not store.list_objects("index"), f"no index in {location}")
         address = arguments.hosts[0], arguments.port
         ranks = arguments.host_index, len(arguments.hosts)
         barrier = stack.enter_context(Barrier(address, *ranks, _BARRIER_TIMEOUT_SECONDS))
-        Lifecycle(arguments, location, barrier).run_phases()
+        Lifecycle(arguments, location, barrier).run_stages()
         barrier.wait()
     shutil.rmtree(arguments.directory)
 

@@ -46,6 +46,12 @@ class Corpus:
         file_indices = self.file_offsets.searchsorted(row_ids, "right") - 1
         return (file_indices % _BAD_FILE_STRIDE == 3) & (row_ids % _BAD_ROW_STRIDE == 7)
 
+    def count_bad_rows(self) -> int:
+        """Count those of the first `file_count` files."""
+        bounds = self.file_offsets[: self.file_count + 1]
+        counts = np.diff((bounds + _BAD_ROW_STRIDE - 8) // _BAD_ROW_STRIDE)
+        return int(counts[3::_BAD_FILE_STRIDE].sum())
+
     def encode_rows(self, row_ids: np.ndarray) -> bytes:
         """A bad row lacks its closing brace."""
         head, middle, tail = b'{"uid":', b',"text":"', b'"}\n'
