@@ -39,6 +39,19 @@ Legacy encodings are not guessed: their rows are bad, with a message that names 
 
 A truncated zstd file first gave its rows without an error, since `stream_reader` accepts an unfinished frame. CSV now uses the checking reader that `verify` had.
 
+## A first row of short words
+
+`cat,gato` passed for a header, so the file lost a row. Its bytes alone cannot tell it from `english,spanish`.
+
+| Option | Result |
+|---|---|
+| Always require `has_header` | Sound, but it refuses every ordinary file. |
+| Refuse a name that recurs in its column | It finds labels, but no word list. |
+| Require evidence of a header, or else `has_header` | Chosen. A first row is like any other row, so the evidence is a column in which under 5% of the rows have the name's form (length, capital, digits, underscore), or a conventional name. |
+
+Of the 70 CSV files of the installed packages, the rule refuses one more, which has no header. Without their first lines, 10 were accepted before. Now one is, whose first
+line was a comment. A first row that has a rare form, or that is itself `name,nombre`, still passes. `Ville,Pays` above `Rome,Italie` needs `--csv-header`.
+
 ## Time
 
 [Performance](../docs/performance.md#other-sources) has the figures. Indexing 503 MB takes twice as long as the conversion and one shuffled epoch of `datasets`,

@@ -176,6 +176,37 @@ def test_ambiguous_or_damaged_file_is_refused(content, cause):
         index_rows(content)
 
 
+@pytest.mark.parametrize(
+    "content",
+    [
+        "cat,gato\ndog,perro\nice cream,helado\n",
+        "Paris;France\nRome;Italy\nLima;Peru\n",
+        "apple\npear\nplum\n",
+        "who won,question\ngo home,order\nwhy not,question\nhow so,question\n",
+    ],
+)
+def test_first_row_of_short_words_needs_a_declaration(content):
+    with pytest.raises(DataError, match=r"line 1 can be a header or a row.*--no-csv-header"):
+        index_rows(content)
+    for has_header in (False, True):
+        rows = index_rows(content, csv=CsvOptions(has_header=has_header))
+        assert len(rows) == content.count("\n") - has_header
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "Name,Hobby\nAda,Chess\nAlan,Running\n",
+        "word\npear\nplum\n",
+        "ville,pays\nRome,Italie\nLima,Pérou\n",
+        "fruit,weight\npear,3\nplum,1\n",
+        "lemma,part_of_speech\npear,noun\neat,verb\n",
+    ],
+)
+def test_header_that_differs_from_short_rows_needs_no_declaration(content):
+    assert len(index_rows(content)) == 2
+
+
 def test_rows_before_damage_can_be_kept():
     assert index_rows(TEXT + "9,cut" + "\0" * 600, allow_damaged=True) == ROWS
 

@@ -22,7 +22,8 @@ class CsvOptions:
         encoding: A name of Python's codecs. The default is UTF-8, or the UTF-16 or UTF-32 that the
             first bytes indicate.
         has_header: Whether the first line names the columns. If False, they are `column_1` and so
-            on. The default refuses a first line that looks like a row or a title.
+            on. The default refuses a first line that looks like a row or a title, and one that
+            differs from the rows neither in form nor by a conventional name such as `text`.
         has_quoting: Whether double quotes enclose fields, as in RFC 4180. The default is True,
             except for tab-separated files in which most quotes violate that syntax.
 

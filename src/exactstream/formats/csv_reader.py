@@ -26,6 +26,15 @@ _OTHER_CONTENT = re.compile(
     re.I,
 )
 _VALUE_IN_HEADER = re.compile(r"(?s)[-+]?\d*[.,]?\d+|\w+://.*|.{100,}|(?:\S+ ){5,}\S+\.")
+# Only its names can tell a header from the rows of a table of short words.
+_CONVENTIONAL_NAME = re.compile(
+    "(?i)(?:address|answer|author|body|caption|category|city|class|code|column|comment|completion"
+    "|content|context|country|date|definition|description|document|file|id|image|input|instruction"
+    "|item|key|label|lang|language|message|name|note|output|path|prompt|query|question|response"
+    "|review|sentence|source|src|summary|tag|target|term|text|tgt|title|token|topic|translation"
+    "|type|user|value|word)s?"
+)
+_MIN_SIMILAR_SHARE = 0.05
 _HEADER_REMEDY = (
     "Remove any lines above the header. If the file has none, pass "
     "csv=CsvOptions(has_header=False) (--no-csv-header), or True (--csv-header) to accept the line"
@@ -57,6 +66,17 @@ def open_csv(stream: BinaryIO, path: str, options: CsvOptions | None) -> Iterato
             text.detach()
     except (*DECOMPRESSION_ERRORS, UnicodeError) as error:
         raise DamagedFileError(f"it is truncated or corrupt: {error}") from None
+
+
+def _describe_form(field: str) -> tuple[bool, ...]:
+    is_short = field.count(" ") < 4 and not _VALUE_IN_HEADER.fullmatch(field)
+    return (
+        is_short,
+        field[:1].isupper(),
+        field.isascii(),
+        "_" in field,
+        bool(re.search(r"\d", field)),
+    )
 
 
 class CsvReader:
@@ -107,10 +127,29 @@ class CsvReader:
         is_title = len(names) > 2 and names[0] and not names[1]
         if has_header is None and (is_title or any(map(_VALUE_IN_HEADER.fullmatch, names))):
             raise DamagedFileError(f"{location} looks like a row or a title. {_HEADER_REMEDY}")
+        if has_header is None and self._resembles_rows(names, self._index + line_count):
+            raise DamagedFileError(
+                f"{location} can be a header or a row, because later rows have values of the same "
+                f"form in every column. {_HEADER_REMEDY}"
+            )
         self.names = [name or f"column_{number}" for number, name in enumerate(names, 1)]
         if len(set(self.names)) < len(names):
             raise DamagedFileError(f"the header in {location} repeats a name. {_HEADER_REMEDY}")
         self._index += line_count * (has_header is not False)
+
+    def _resembles_rows(self, names: list[str], index: int) -> bool:
+        """Return whether no column shows that `names` differ from the buffered rows at `index`."""
+        lines = (line.replace("\r", "") for line in self._lines[index:][:_SAMPLED_LINE_COUNT])
+        records = csv.reader(lines, delimiter=self._delimiter, skipinitialspace=True)
+        rows = [[value.strip() for value in row] for row in records if len(row) == len(names)]
+        rows = [row for row in rows if row != names and any(row)]
+        for name, values in zip(names, zip(*rows, strict=True), strict=False):
+            similar_count = list(map(_describe_form, values)).count(_describe_form(name))
+            if similar_count < _MIN_SIMILAR_SHARE * len(rows) or (
+                _CONVENTIONAL_NAME.fullmatch(name) and values.count(name) < 2
+            ):
+                return False
+        return bool(rows)
 
     def iterate_records(self) -> Iterator[list[str] | MalformedRecord]:
         """Raise `DamagedFileError` at the end if most rows contradict the header."""
