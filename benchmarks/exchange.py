@@ -2,7 +2,7 @@
 
 The first table has real workers on this machine, whose transform costs nothing. Each run checks
 that the ranks together have received every token of each step. The second table has the
-coordinator's CPU time for the reports, plans and receipts of one step, without sockets.
+coordinator's CPU time for the reports, plans and acks of one step, without sockets.
 """
 
 import argparse
@@ -22,7 +22,7 @@ from benchmarks.harness.report import format_number, print_table
 from exactstream import BalanceOptions, Loader, PackedCollator, PackingOptions, build_index
 from exactstream.assignment.records import create_packed_records
 from exactstream.coordination.channel import Envelope, decode_frame, encode_frame
-from exactstream.exchange.messages import ItemReceipt, ItemReport, StepReport
+from exactstream.exchange.messages import ItemAck, ItemReport, StepReport
 from exactstream.exchange.planner import ExchangePlanner
 from exactstream.options import create_balance_settings
 from exactstream.order.ragged import number_occurrences
@@ -106,7 +106,7 @@ def measure_coordinator(world_size: int, mean_length: int) -> str:
         reports = [
             ItemReport(("10.0.0.1", 1), [StepReport(s, p.tobytes()) for s in steps]) for p in parts
         ]
-        messages = [*reports, *[ItemReceipt(steps.stop)] * world_size]
+        messages = [*reports, *[ItemAck(steps.stop)] * world_size]
         frames = [encode_frame(Envelope(0, 0, message)) for message in messages]
         start_time = time.process_time()
         for index, frame in enumerate(frames):

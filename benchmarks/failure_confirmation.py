@@ -29,7 +29,7 @@ def measure_coordinator():
     from exactstream.coordination.channel import Envelope, decode_frame, encode_frame
     from exactstream.coordination.coordinator.failure_router import FailureRouter
     from exactstream.order.events import FailedRow, FailureReport, ProbeReport
-    from exactstream.order.state import RowOutcome
+    from exactstream.order.state import ProbeResult
 
     def send_event(worker, event):
         sent.append((worker, event, encode_frame(Envelope(0, 0, event))))
@@ -49,10 +49,10 @@ def measure_coordinator():
         reporter = generator.randrange(_WORKER_COUNT)
         router.add_report(reporter, receive_event(FailureReport(report_id, "web", 0, rows)))
         verifier, request, _ = sent.pop()
-        answer = ProbeReport(request.request_id, [RowOutcome(7, "ValueError", 0)])
+        answer = ProbeReport(request.request_id, [ProbeResult(7, "ValueError", 0)])
         router.add_answer(receive_event(answer))
         check_answer(get_host_name(verifier) != get_host_name(reporter), "another host")
-        check_answer(sent.pop()[0] == reporter, "a verdict for the reporter")
+        check_answer(sent.pop()[0] == reporter, "a reply for the reporter")
     microseconds = 1e6 * (time.process_time() - start_time) / _REPORT_COUNT
     print(f"{microseconds:.0f} CPU microseconds per failed row, without system calls")
 

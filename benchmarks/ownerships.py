@@ -20,7 +20,14 @@ from benchmarks.harness.corpus import Corpus
 from benchmarks.harness.object_store import LATENCY_SECONDS, upload_files
 from exactstream import Loader, LoaderOptions, TransformFactory, build_index
 from exactstream.assignment.records import ITEM_RECORD
-from exactstream.elastic.messages import Grant, ItemOffer, Limit, OwnerOrder, PhaseProgress, Window
+from exactstream.elastic.messages import (
+    Grant,
+    ItemOffer,
+    Limit,
+    OwnerCommand,
+    PhaseProgress,
+    Window,
+)
 from exactstream.order.resume import create_initial_state
 from tests.support.fault_proxy import run_fault_proxy
 from tests.support.minio import run_minio_server
@@ -58,13 +65,15 @@ class Leader:
         """Return the ownership's number, and the seconds until its first offer."""
         number, state = next(self._numbers), self._state.select_splits(split_ids)
         self._offers[number], start_time = SimpleQueue(), time.monotonic()
-        self._send(OwnerOrder(number, Grant(split_ids, state, self._step * _SPLIT_COUNT, None, 0)))
+        self._send(
+            OwnerCommand(number, Grant(split_ids, state, self._step * _SPLIT_COUNT, None, 0))
+        )
         slots = np.frombuffer(self._offers[number].get(timeout=60).records, ITEM_RECORD)["slot"]
         check_answer(slots[: len(split_ids)].tolist() == split_ids, "the first round's slots")
         return number, time.monotonic() - start_time
 
     def revoke_ownership(self, number):
-        self._send(OwnerOrder(number, Limit(0)))
+        self._send(OwnerCommand(number, Limit(0)))
 
     def _receive_report(self, report):
         for message in report.messages:

@@ -29,7 +29,7 @@ from exactstream.order.ownership import get_owned_splits
 from exactstream.order.resume import create_initial_state
 from exactstream.order.state import JobSettings, PackingSettings, SourceCursors
 from exactstream.pipeline.row_processor import RowProcessor
-from exactstream.pipeline.scheduler import Scheduler
+from exactstream.pipeline.scheduler import PrefetchScheduler
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.reading.memory import release_free_memory
 from exactstream.runtime.configuration import create_transform_caller, describe_source
@@ -83,7 +83,7 @@ def iterate_steps(case: Case, indexes: dict[str, Index]):
     release_free_memory()  # Only the coordinator holds the state of all splits.
     events, options = deque(), PrefetchOptions()
     settings = PipelineSettings(job, 0, case.world_size, indexes, None, options, bool(packing))
-    scheduler = Scheduler(settings, state, events.append)
+    scheduler = PrefetchScheduler(settings, state, events.append)
     pool = create_tokenizing_pool() if packing else None
     recorder = BadRowRecorder(job, print)
     processor = RowProcessor(scheduler, pool, settings, state, recorder, print)

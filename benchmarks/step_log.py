@@ -21,7 +21,7 @@ from benchmarks.harness.report import format_number, format_range, print_table
 from exactstream import Loader, LoaderOptions, Source, TransformOptions
 from exactstream.checkpoint.encoding import encode_object
 from exactstream.coordination.coordinator.step_log_writer import SEGMENT_SECONDS, StepLogWriter
-from exactstream.order.buffers import RowResults
+from exactstream.order.buffers import QueueUpdate
 from exactstream.order.events import SlotReport
 from exactstream.order.item_changes import MATRIX_WIDTHS, ItemRecorder
 from exactstream.order.packing.token_rows import TokenRows
@@ -74,7 +74,7 @@ def _create_results(sequencer, demands, mean_length, bad_fraction, generator):
     if mean_length:
         lengths = generator.lognormal(np.log(mean_length) - 0.5, 1, len(row_ids)).astype(int)
         values = TokenRows.from_arrays([_TOKENS[: 1 + length] for length in lengths])
-    return RowResults(queue_ids, counts, row_ids, values, bad_rows)
+    return QueueUpdate(queue_ids, counts, row_ids, values, bad_rows)
 
 
 def _divide_report(report, first_slot, split_count, owner_count):

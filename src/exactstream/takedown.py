@@ -22,7 +22,7 @@ from exactstream.index.history.recovery import open_builds
 from exactstream.index.index_log import add_takedown, end_takedown_on_exit, read_index_log
 from exactstream.order.state import BadRow
 from exactstream.storage import Location, StorageOptions, Store, open_store
-from exactstream.storage.unlisted_objects import clean_remnants
+from exactstream.storage.unlisted_objects import clean_unlisted_objects
 
 logger = logging.getLogger(__name__)
 
@@ -225,11 +225,11 @@ def _check_versions(
 ) -> None:
     failures: list[str] = []
     for store, prefixes in store_prefixes.items():
-        remnants = clean_remnants(store, prefixes)
-        report.remaining_versions.extend(sorted(remnants.version_urls))
+        unlisted = clean_unlisted_objects(store, prefixes)
+        report.remaining_versions.extend(sorted(unlisted.version_urls))
         failures.extend(
             f"{store.location} may have earlier versions or incomplete uploads: {reason}"
-            for reason in sorted(remnants.failures)
+            for reason in sorted(unlisted.failures)
         )
     report.warnings.extend(failures)
     for warning in report.warnings:

@@ -3,7 +3,7 @@
 from unittest.mock import PropertyMock, patch
 
 from exactstream.coordination.coordinator import quorum
-from exactstream.coordination.coordinator.auditor import TransformAuditor
+from exactstream.coordination.coordinator.validator import RunValidator
 from exactstream.coordination.messages import CursorReport
 from exactstream.order.resume import create_initial_state
 from exactstream.order.state import JobSettings, SourceSettings
@@ -18,7 +18,7 @@ def test_reports_are_compared_once_while_a_checkpoint_waits_for_the_audit():
         job.collector.add_report(rank, report, 0)
     compare_reports = quorum.list_deviating_workers
     with patch.object(quorum, "list_deviating_workers", wraps=compare_reports) as spy:
-        with patch.object(TransformAuditor, "is_idle", PropertyMock(return_value=False)):
+        with patch.object(RunValidator, "is_idle", PropertyMock(return_value=False)):
             for _ in range(10):
                 assert not list(job.collector.take_merged())
         assert len(list(job.collector.take_merged())) == 1

@@ -5,8 +5,8 @@ from itertools import count
 from msgspec.structs import replace
 
 from exactstream.coordination.coordinator.failure_router import FailureRouter
-from exactstream.order.events import FailedRow, FailureReport, FailureVerdict, ProbeReport
-from exactstream.order.state import RowOutcome
+from exactstream.order.events import FailedRow, FailureReply, FailureReport, ProbeReport
+from exactstream.order.state import ProbeResult
 
 REPORT = FailureReport(5, "web", 0, [FailedRow(7), FailedRow(9)])
 
@@ -58,10 +58,10 @@ def test_a_departed_verifier_is_replaced_and_its_late_answer_is_ignored():
     router.remove_worker(events[0][0])
     assert {worker for worker, _ in events} == {1, 2}
     assert router.resolve_awaited_workers([0]) == [events[1][0]]
-    outcomes = [RowOutcome(7, "KeyError", 0), RowOutcome(9, None, 0)]
+    outcomes = [ProbeResult(7, "KeyError", 0), ProbeResult(9, None, 0)]
     for _, request in events.copy():
         router.add_answer(ProbeReport(request.request_id, outcomes))
-    assert events[2:] == [(0, FailureVerdict(5, [9], "0", str(events[1][0])))]
+    assert events[2:] == [(0, FailureReply(5, [9], "0", str(events[1][0])))]
 
 
 def test_a_row_without_an_outcome_is_not_confirmed():
@@ -78,8 +78,8 @@ def test_an_unanswered_request_is_repeated_only_on_other_hosts():
         router.check_timers(now)
     assert sorted(worker for worker, _ in events) == [2, 3]
     for _, request in events[::-1]:
-        router.add_answer(ProbeReport(request.request_id, [RowOutcome(7, "KeyError", 0)]))
-    assert events[2:] == [(0, FailureVerdict(5, [9], "0", str(events[1][0])))]
+        router.add_answer(ProbeReport(request.request_id, [ProbeResult(7, "KeyError", 0)]))
+    assert events[2:] == [(0, FailureReply(5, [9], "0", str(events[1][0])))]
 
 
 def test_replicas_that_share_a_pipeline_share_one_request():

@@ -19,8 +19,8 @@ from exactstream import (
     TimeoutOptions,
     list_checkpoints,
 )
-from exactstream.coordination.transport.announcer import Announcer
 from exactstream.coordination.transport.rendezvous import StoreRendezvous
+from exactstream.coordination.transport.run_publisher import RunAddressPublisher
 from exactstream.coordination.transport.server import CoordinatorServer
 from exactstream.coordination.worker import channel as worker_channel
 from exactstream.coordination.worker.session import WorkerSession
@@ -148,7 +148,7 @@ def test_preempted_job_that_exits_with_an_error_code_finishes_its_checkpoint(arg
         (CoordinatorServer, "__init__"),
         (CoordinatorServer, "_accept_directly"),
         (CoordinatorServer, "check_timers"),
-        (Announcer, "_publish_address"),
+        (RunAddressPublisher, "_publish_address"),
         (WorkerSession, "attach_connection"),
         (WorkerSession, "send_event"),
         (run.Run, "start_prefetch"),

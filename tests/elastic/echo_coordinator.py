@@ -5,7 +5,7 @@ import resource
 from functools import partial
 
 from exactstream.coordination.messages import Liveness
-from exactstream.elastic.messages import Farewell, JoinCancel, Ping, Pong
+from exactstream.elastic.messages import JoinCancel, LeaveRequest, Ping, Pong
 from exactstream.elastic.transport.coordinator_child import serve_coordinator
 
 CRASH, BROADCAST, DESCRIBE, START = range(-4, 0)  # Values of `Ping.item_number`.
@@ -39,7 +39,7 @@ class EchoCoordinator:
         self._links.remove(link)
 
     def receive_message(self, link, message, now):
-        if isinstance(message, Farewell):
+        if isinstance(message, LeaveRequest):
             link.send_message(Pong("closed"))
             link.close()
             self._links.remove(link)

@@ -7,10 +7,10 @@ from concurrent.futures import Future
 from exactstream import TimeoutOptions
 from exactstream.checkpoint.run_log import RunLog, RunLogSettings
 from exactstream.coordination.messages import CursorReport
-from exactstream.elastic.audit import GroupAuditor
 from exactstream.elastic.checkpoints import GroupCheckpoints, NextBlockTable
 from exactstream.elastic.group_log import GroupLog
 from exactstream.elastic.launch import Launch
+from exactstream.elastic.validator import GroupValidator
 from exactstream.order.state import BatchSizeTarget, JobSettings, SourceSettings
 from tests.step_log.test_log_states import LoggedJob
 
@@ -68,7 +68,7 @@ class LoggedCoordinator:
         self.world_size, self._keys = world_size, []
         if not hasattr(self, "log"):
             self.load_log()
-        self.auditor = GroupAuditor(self.group_log.job, self.point.state, lambda *_: None)
+        self.validator = GroupValidator(self.group_log.job, self.point.state, lambda *_: None)
         self.checkpoints = GroupCheckpoints(
             self.group_log,
             self.record.run_number,
@@ -76,7 +76,7 @@ class LoggedCoordinator:
             1,
             TimeoutOptions(),
             lambda: self.log,
-            self.auditor,
+            self.validator,
             lambda *arguments: self.submit_task(*arguments),
             lambda member, outcome: self.outcomes.append((member, outcome)),
             self.errors.append,

@@ -20,7 +20,7 @@ from exactstream.elastic.messages import NextBlocks
 from exactstream.errors import CheckpointError, StorageError
 from exactstream.order.batch_sizes import apply_world_size
 from exactstream.order.events import ListedErrorType, ProbeReport, TransformNotice
-from exactstream.order.state import RowOutcome
+from exactstream.order.state import ProbeResult
 from exactstream.step_log import log as log_module
 from exactstream.step_log.positions import ModelPosition
 from exactstream.step_log.segments import Segment
@@ -95,13 +95,13 @@ def test_members_at_different_positions_are_refused(leader):
 def test_checkpoint_has_the_audit_results_and_the_blocks_at_its_position(store, leader):
     for item_number, blocks in [(16, {0: [2]}), (8, {0: [1], 1: [1]}), (24, {1: [3]})]:
         leader.next_blocks.add_blocks(NextBlocks(item_number, {"default": blocks}))
-    leader.auditor.add_owner(1, 1, "host")
-    leader.auditor.handle_event(1, TransformNotice())
-    leader.auditor.handle_event(1, ListedErrorType("module.Error"))
+    leader.validator.add_owner(1, 1, "host")
+    leader.validator.handle_event(1, TransformNotice())
+    leader.validator.handle_event(1, ListedErrorType("module.Error"))
     leader.send_reports(2)
     leader.checkpoints.advance(0)
     assert not leader.outcomes
-    leader.auditor.handle_event(1, ProbeReport(0, outcomes := [RowOutcome(5, None, 0)]))
+    leader.validator.handle_event(1, ProbeReport(0, outcomes := [ProbeResult(5, None, 0)]))
     leader.checkpoints.advance(0)
     state = read_manifest(store, leader.outcomes[0][1].entry).state
     assert state.samples == {"default": outcomes}
@@ -112,22 +112,22 @@ def test_checkpoint_has_the_audit_results_and_the_blocks_at_its_position(store, 
 
 
 def test_final_checkpoint_needs_no_owner(leader):
-    leader.auditor.add_owner(1, 1, "host")
-    leader.auditor.handle_event(1, TransformNotice())
-    leader.auditor.remove_owner(1)
-    assert not leader.auditor.is_idle
+    leader.validator.add_owner(1, 1, "host")
+    leader.validator.handle_event(1, TransformNotice())
+    leader.validator.remove_owner(1)
+    assert not leader.validator.is_idle
     assert leader.save_checkpoint(108, leader.log.end_item).entry.has_ended
 
 
 def test_earlier_checkpoint_that_needs_an_owner_does_not_block_the_final_one(leader):
-    leader.auditor.add_owner(1, 1, "host")
-    leader.auditor.handle_event(1, TransformNotice())
+    leader.validator.add_owner(1, 1, "host")
+    leader.validator.handle_event(1, TransformNotice())
     leader.send_reports(2)
     (previous := leader.checkpoints).end()
     leader.start_group(108, leader.record.run_number)
-    leader.auditor.add_owner(1, 1, "host")
-    leader.auditor.handle_event(1, TransformNotice())
-    leader.auditor.remove_owner(1)
+    leader.validator.add_owner(1, 1, "host")
+    leader.validator.handle_event(1, TransformNotice())
+    leader.validator.remove_owner(1)
     leader.checkpoints.adopt_earlier(previous, range(108), None)
     leader.send_reports(108, item_number=leader.log.end_item)
     leader.checkpoints.advance(0)
@@ -138,11 +138,11 @@ def test_each_group_stores_the_samples_of_a_new_function_before_its_steps(store,
     leader.group_log.unsampled_names = ("default",)
     for _ in range(2):
         run_number = leader.start_group(0, leader.record.run_number)
-        leader.auditor.add_owner(1, 1, "host")
-        leader.auditor.handle_event(1, TransformNotice())
+        leader.validator.add_owner(1, 1, "host")
+        leader.validator.handle_event(1, TransformNotice())
         leader.checkpoints.advance(0)
         assert not leader.checkpoints.are_samples_stored
-        leader.auditor.handle_event(1, ProbeReport(0, outcomes := [RowOutcome(5, None, 0)]))
+        leader.validator.handle_event(1, ProbeReport(0, outcomes := [ProbeResult(5, None, 0)]))
         leader.checkpoints.advance(0)
         assert leader.checkpoints.are_samples_stored
         assert read_run_samples(store, run_number) == {"default": outcomes}

@@ -76,7 +76,7 @@ def test_one_worker_runs_several_pipelines(create_job, name):
         job.train(6)
     job.join_group(workers[:1], step=1)
     job.train(2)
-    assert len(workers[0].loader._backend.run.owners.list_holdings()) > 1
+    assert len(workers[0].loader._backend.run.owners.describe_ownerships()) > 1
     job.train()
     assert processes <= list_pipeline_processes()
 
@@ -89,7 +89,7 @@ def test_ended_pipelines_leave_no_threads(create_job):
         job.join_group([worker], step=0)
         job.train(30)
     owners = worker.loader._backend.run.owners
-    wait_until(lambda: count_prefetch_threads() == len(owners.list_holdings()) <= 2)
+    wait_until(lambda: count_prefetch_threads() == len(owners.describe_ownerships()) <= 2)
 
 
 def test_death_of_the_pipeline_process_raises(create_job):
@@ -207,5 +207,5 @@ def test_ownership_beyond_its_own_prefetch_answers_the_samples(create_job):
         job.take_step()
     workers += job.start_workers(1, transform=partial(count_calls, 1), prefetch_rows=0)
     job.join_group(workers)
-    wait_until(workers[1].loader._backend.run.owners.list_holdings)
+    wait_until(workers[1].loader._backend.run.owners.describe_ownerships)
     wait_until(lambda: calls[1], 30)

@@ -13,7 +13,7 @@ from exactstream.assignment.records import ITEM_RECORD
 from exactstream.elastic import messages
 from exactstream.elastic.member.owned_steps import describe_owned_step
 from exactstream.elastic.member.owner_set import OwnerSet
-from exactstream.elastic.messages import Grant, Limit, OwnerOrder, PhaseEnd, PhaseProgress, Window
+from exactstream.elastic.messages import Grant, Limit, OwnerCommand, PhaseEnd, PhaseProgress, Window
 from exactstream.errors import TransformError
 from exactstream.order import events
 from exactstream.order.item_changes import ItemRecorder
@@ -115,7 +115,7 @@ class ScriptedOwner:
         self.run_until(lambda: self.get_offered_item() >= stop_item)
 
     def send_order(self, number, message):
-        self.owner_set.handle_message(OwnerOrder(number, message))
+        self.owner_set.handle_message(OwnerCommand(number, message))
 
     def start_group(self, kept_numbers, logged_item):
         self.reports.clear()
@@ -174,7 +174,7 @@ def check_late_ownership(owner):
     assert records["slot"][: is_owned.sum()].tolist() == slots[is_owned].tolist()
     checksums = log.get_checksums(start_item, stop_item)[is_owned].tobytes()
     assert b"".join(offer.checksums for offer in offers).startswith(checksums)
-    assert owner.owner_set.list_holdings()[0].phase_index == log.last_phase_index
+    assert owner.owner_set.describe_ownerships()[0].phase_index == log.last_phase_index
 
 
 def check_summary(owner, split_ids, phase_index, request):
@@ -255,7 +255,7 @@ def test_only_items_between_the_release_and_the_limit_are_served(owner):
     assert len(owner_set.copy_items(owner.get_keys(26, 27))[0]) == 1
     owner_set.handle_message(Window(27, 27, 30))
     assert owner.pipelines[0].is_closed
-    assert owner_set.list_holdings() == []
+    assert owner_set.describe_ownerships() == []
 
 
 def test_grant_after_a_rewind_survives_an_earlier_release(owner):
@@ -263,7 +263,7 @@ def test_grant_after_a_rewind_survives_an_earlier_release(owner):
     owner.grant_splits(2, [0], 5, 20)
     owner.owner_set.handle_message(Window(20, 20, 31))
     owner.owner_set.handle_message(Window(5, 5, 31))
-    ranges = [(h.start_item, h.stop_item) for h in owner.owner_set.list_holdings()]
+    ranges = [(h.start_item, h.stop_item) for h in owner.owner_set.describe_ownerships()]
     assert ranges == [(20, None), (5, 20)]
 
 
@@ -271,13 +271,13 @@ def test_new_leader_gets_what_the_previous_one_has_not_finished(owner):
     pipeline, offers = owner.pipelines[0], owner.list_messages(messages.ItemOffer)
     failures = [events.FailureReport(report_id, "default", 0, []) for report_id in range(2)]
     pipeline.send_outputs([events.TransformNotice(), *failures])
-    owner.send_order(1, events.FailureVerdict(0, []))
+    owner.send_order(1, events.FailureReply(0, []))
     owner.send_order(1, events.ProbeRequest("default", 0, [1], request_id=7))
     owner.grant_splits(3, [0], 0, 5)
     owner.start_group([1, 2], logged_item=20)
     assert [report.messages[0].stop_item for report in owner.reports] == [None, 0]
     assert [p.is_closed for p in owner.pipelines] == [False, True]
-    assert owner.list_messages(events.AuditEvent) == [events.TransformNotice(), failures[1]]
+    assert owner.list_messages(events.ValidationReport) == [events.TransformNotice(), failures[1]]
     first_report = owner.list_messages(events.SlotReport)[0]
     assert first_report.start_item <= 20 < first_report.stop_item
     assert owner.list_messages(events.Progress)

@@ -18,7 +18,7 @@ from exactstream.coordination.messages import NO_JOB, Liveness, RunSettings
 from exactstream.coordination.transport.address import Address
 from exactstream.coordination.transport.live_runs import probe_coordinator, request_marker
 from exactstream.elastic.launch import Launch, open_launch
-from exactstream.elastic.messages import CoordinatorAddress, Farewell, JoinCancel, Ping, Pong
+from exactstream.elastic.messages import CoordinatorAddress, JoinCancel, LeaveRequest, Ping, Pong
 from exactstream.elastic.transport import hosting, search
 from exactstream.elastic.transport.network import ElasticNetwork
 from exactstream.elastic.transport.socket_link import LinkToCoordinator, LinkWriter
@@ -126,13 +126,13 @@ def list_entries(store):
 def test_messages_arrive_in_order_and_a_closed_link_is_replaced(create_worker):
     host, worker = create_worker(), create_worker()
     worker.connect(address := host.host_coordinator())
-    worker.send_messages(*map(Ping, range(3000)), Farewell(0), Ping(7))
+    worker.send_messages(*map(Ping, range(3000)), LeaveRequest(0), Ping(7))
     wait_for(lambda: worker.reasons and worker.links)
     assert worker.replies == [*map(str, range(3000)), "closed"]
     assert worker.request(JoinCancel(20 << 20)) == "x" * (20 << 20)
     worker.call(lambda: worker.links.pop(address).close())
     wait_for(lambda: worker.links)
-    assert worker.request(Farewell(0)) == "closed"
+    assert worker.request(LeaveRequest(0)) == "closed"
 
 
 def test_the_log_moves_to_the_coordinator_process(create_worker, store):

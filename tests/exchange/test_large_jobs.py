@@ -5,7 +5,7 @@ import numpy as np
 from exactstream.assignment.records import ITEM_RECORD
 from exactstream.exchange.messages import ItemReport, StepReport
 from exactstream.exchange.planner import ExchangePlanner
-from exactstream.order.buffers import RowResults
+from exactstream.order.buffers import QueueUpdate
 from exactstream.order.defaults import choose_split_count
 from exactstream.order.resume import create_initial_state
 from exactstream.order.sequencer import Sequencer
@@ -28,7 +28,7 @@ def test_each_of_8192_ranks_gets_a_row_under_the_default_settings():
         if (demands := sequencer.get_demands(WORLD_SIZE)).any():
             queue_ids, counts, row_ids = sequencer.list_next_positions(demands)
             sequencer.buffer.add_rows(
-                RowResults(queue_ids, counts, row_ids, row_ids.astype(object), {})
+                QueueUpdate(queue_ids, counts, row_ids, row_ids.astype(object), {})
             )
         sequencer.advance_rounds(WORLD_SIZE)
         (step,) = sequencer.builder.steps

@@ -10,7 +10,7 @@ from exactstream import Source, remove_copies
 from exactstream.errors import ConfigurationError, DataError
 from exactstream.storage import open_store
 from exactstream.storage.posix.store import PosixStore
-from exactstream.storage.unlisted_objects import clean_remnants
+from exactstream.storage.unlisted_objects import clean_unlisted_objects
 from tests.index.deletion.test_erased_rows import build_version_2
 from tests.index.keys.test_row_keys import write_rows
 from tests.index.keys.test_shared_prompts import (
@@ -44,7 +44,7 @@ def test_takedown_can_abort_a_delayed_upload(scheme):
     with run_http_server(lambda request, body: (404, {}, b"")) as endpoint:
         options = create_options(scheme, endpoint, retry_timeout_seconds=0)
         with closing(open_store(f"{scheme}://bucket", options)) as store:
-            assert not clean_remnants(store, ["copies/"]).failures
+            assert not clean_unlisted_objects(store, ["copies/"]).failures
 
 
 @expect_failure(raises=DataError, reason="they look like one text with another title")

@@ -1,4 +1,4 @@
-"""Which tasks and phase changes wait for a verdict."""
+"""Which tasks and phase changes wait for a reply."""
 
 from itertools import count
 
@@ -8,12 +8,12 @@ from exactstream.coordination.coordinator.failure_router import FailureRouter
 from exactstream.order.events import (
     FailedRow,
     FailureNotice,
+    FailureReply,
     FailureReport,
-    FailureVerdict,
     PhaseChange,
     ProbeReport,
 )
-from exactstream.order.state import RowOutcome
+from exactstream.order.state import ProbeResult
 from exactstream.pipeline.confirmation_gate import ConfirmationGate
 
 
@@ -46,7 +46,7 @@ def test_a_failure_delays_only_the_tasks_and_changes_of_its_sources():
     gate.handle_event(create_change(1))
     assert listener.log == ["other", create_change(2)]
     assert not gate.has_capacity
-    gate.handle_event(FailureVerdict(reports[0].report_id, []))
+    gate.handle_event(FailureReply(reports[0].report_id, []))
     assert listener.log[2:] == ["failed", "both", "behind both", create_change(1)]
 
 
@@ -79,8 +79,8 @@ def test_a_notice_has_only_the_rows_that_the_verifier_rejects(is_recurring):
         router.add_worker(worker)
     router.add_report(0, FailureReport(0, "a", 0, [FailedRow(7), FailedRow(8)], is_recurring))
     outcomes = [
-        RowOutcome(7, error_type="ValueError", digest=0),
-        RowOutcome(8, error_type="", digest=0),
+        ProbeResult(7, error_type="ValueError", digest=0),
+        ProbeResult(8, error_type="", digest=0),
     ]
     router.add_answer(ProbeReport(events[0][1].request_id, outcomes))
     notices = {worker: event for worker, event in events if isinstance(event, FailureNotice)}

@@ -55,7 +55,7 @@ def test_the_join_timeout_names_the_missing_ranks(arguments):
 
 def test_closing_before_the_network_thread_runs_leaves_no_announcer(arguments, monkeypatch):
     def run_after_close_request(network):
-        wait_until(lambda: len(network._loop._loop._ready) == 2)  # `announce_closing` and `close`.
+        wait_until(lambda: len(network._loop._loop._ready) == 2)  # `notify_closing` and `close`.
         run_network(network)
 
     run_network, known_threads = NetworkThread._run, set(threading.enumerate())

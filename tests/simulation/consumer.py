@@ -6,7 +6,7 @@ from functools import partial
 from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.coordination.messages import CursorReport, DependencyResult, Heartbeat
 from exactstream.errors import CheckpointError, CheckpointOutcomeUnknownError
-from exactstream.order.events import Confirmation, FailureVerdict, ProbeRequest, SummaryRequest
+from exactstream.order.events import Confirmation, FailureReply, ProbeRequest, SummaryRequest
 from exactstream.pipeline.step_queue import PrefetchedStep
 from exactstream.runtime.static.skip_replay import SkipReplay
 from tests.simulation.monitor import check_condition
@@ -205,7 +205,7 @@ class SimulatedConsumer:
         if isinstance(event, ProbeRequest):
             self._pipeline.answer_probe(event)
             return
-        if isinstance(event, Confirmation | SummaryRequest | FailureVerdict):
+        if isinstance(event, Confirmation | SummaryRequest | FailureReply):
             self._enter_state(f"receive {type(event).__name__}")
         elif any(
             s.epoch_first_round == event.phase.first_round > 0 for s in event.sources.values()

@@ -1,4 +1,4 @@
-"""Runs the real `Scheduler` of each rank and the `Planner` through the ends of sources' epochs.
+"""Runs the real `PrefetchScheduler` of each rank and the `Planner` through the ends of epochs.
 
     python -m tests.simulation.epoch_ends [CASE] [--world-size N] [--seed N] [--verbose]
 
@@ -23,7 +23,7 @@ from exactstream.order.packing.token_rows import TokenRows
 from exactstream.order.phase_planner import Planner
 from exactstream.order.resume import create_initial_state
 from exactstream.order.state import JobSettings, PackingSettings, SourceSettings
-from exactstream.pipeline.scheduler import Scheduler, TaskResult
+from exactstream.pipeline.scheduler import PrefetchScheduler, TaskResult
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.pipeline.step_queue import REFILL_SHARE, REQUIRED_STEP_COUNT
 from exactstream.reading import read_policy
@@ -113,7 +113,7 @@ class TransformingRank(SimulatedRank):
         send_event = partial(
             job.clock.call_later, job.delay_seconds, job.planner.handle_event, rank
         )
-        return Scheduler(settings, state, send_event)
+        return PrefetchScheduler(settings, state, send_event)
 
     def handle_event(self, event):
         self._inbox.append(partial(self.scheduler.handle_event, event))

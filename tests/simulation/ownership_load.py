@@ -1,4 +1,4 @@
-"""Runs the real `Scheduler` of each new ownership of an elastic job against a store with limits.
+"""Runs the real `PrefetchScheduler` of each new ownership against a store with limits.
 
     python -m tests.simulation.ownership_load SPLIT_COUNT PIPELINE_COUNT [--ahead] [--packed]
 
@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from exactstream.order.events import Confirmation, Progress
 from exactstream.order.resume import create_initial_state
-from exactstream.pipeline.scheduler import Scheduler
+from exactstream.pipeline.scheduler import PrefetchScheduler
 from exactstream.pipeline.settings import OwnerWindow, PipelineSettings, create_owner_settings
 from tests.simulation.read_load import STEP_SECONDS, SimulatedJob, SimulatedRank
 
@@ -25,7 +25,7 @@ class SimulatedOwnership(SimulatedRank):
         indexes = {source.name: job.source for source in job.settings.sources}
         settings = PipelineSettings(job.settings, 0, 1, indexes, None, job.options, True)
         settings = create_owner_settings(settings, split_ids, job.start_item, job.starting_count)
-        return Scheduler(settings, state, lambda event: job.record_event(self, event))
+        return PrefetchScheduler(settings, state, lambda event: job.record_event(self, event))
 
     def advance_rounds(self, now):
         batch_size = self._job.settings.global_batch_size

@@ -1,4 +1,4 @@
-"""Drives the real `Scheduler` and `ConfirmationGate` with simulated reads and tasks.
+"""Drives the real `PrefetchScheduler` and `ConfirmationGate` with simulated reads and tasks.
 
 Row IDs equal positions, as in the sequential model, because the layout does not shuffle.
 """
@@ -16,7 +16,7 @@ from exactstream.options import PrefetchOptions
 from exactstream.order.events import FailedRow
 from exactstream.order.steps import compute_release_round
 from exactstream.pipeline.confirmation_gate import ConfirmationGate
-from exactstream.pipeline.scheduler import Scheduler, TaskResult
+from exactstream.pipeline.scheduler import PrefetchScheduler, TaskResult
 from exactstream.pipeline.settings import PipelineSettings
 from tests.simulation.monitor import check_condition, check_equal
 from tests.simulation.workload import get_exclusion_level, set_exclusion_levels
@@ -110,7 +110,7 @@ class SimulatedPipeline:
             first_item_number=0 if has_step_log else None,
         )
         settings, self._send_event = self._adapt_settings(settings), send_event
-        self._scheduler = Scheduler(settings, state, self._send_event)
+        self._scheduler = PrefetchScheduler(settings, state, self._send_event)
         self.sequencer = self._scheduler.sequencer
         self.boundary = self.sequencer.start
         self._job = set_exclusion_levels(run.job, self.exclusion_levels)
@@ -129,7 +129,7 @@ class SimulatedPipeline:
 
     @property
     def is_waiting_for_peers(self):
-        is_waiting = self._scheduler.is_waiting_for_planner or self._gate.is_waiting_for_verdict
+        is_waiting = self._scheduler.is_waiting_for_planner or self._gate.is_waiting_for_reply
         return not self._is_scheduled and is_waiting
 
     def get_required_round(self):
@@ -158,9 +158,9 @@ class SimulatedPipeline:
         while self._tasks:
             self._finish_task()
 
-    def retry_rows(self, task, source, verdict):
-        accepted = {(source, row_id) for row_id in verdict.accepted_row_ids}
-        check_condition(accepted <= task.host_failures, "a verdict accepts a bad row")
+    def retry_rows(self, task, source, reply):
+        accepted = {(source, row_id) for row_id in reply.accepted_row_ids}
+        check_condition(accepted <= task.host_failures, "a reply accepts a bad row")
         task.host_failures -= accepted
         self._process.simulation.statistics["rows that only one host rejected"] += len(accepted)
 
@@ -264,7 +264,7 @@ class SimulatedPipeline:
         self._gate.add_task(evaluated, task.list_sources(), groups)
 
     def _draw_failures(self, evaluated):
-        """Return the bad rows, and some others that fail until their verdict, by source."""
+        """Return the bad rows, and some others that fail until their reply, by source."""
         task, sequencer, groups = evaluated.task, self.sequencer, {}
         random = self._process.simulation.host_random
         for offset, row_id in enumerate(task.row_ids.tolist()):

@@ -1,4 +1,4 @@
-"""Runs the real `Scheduler` of each rank of a lock-step job against a store with limits.
+"""Runs the real `PrefetchScheduler` of each rank of a lock-step job against a store with limits.
 
     python -m tests.simulation.read_load [WORLD_SIZE [STEP_COUNT]] [--packed] [--unordered]
 
@@ -23,7 +23,7 @@ from exactstream.order.packing.token_rows import TokenRows
 from exactstream.order.phase_planner import Planner
 from exactstream.order.resume import create_initial_state
 from exactstream.order.state import JobSettings, PackingSettings, SourceSettings
-from exactstream.pipeline.scheduler import Scheduler, TaskResult
+from exactstream.pipeline.scheduler import PrefetchScheduler, TaskResult
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.reading.read_policy import FIRST_STEP_COUNT
 from exactstream.storage import ReadPriority
@@ -151,7 +151,7 @@ class SimulatedRank:
             job.is_packed,
         )
         send_event = partial(job.clock.call_later, 0, job.planner.handle_event, rank)
-        return Scheduler(settings, state, send_event if job.is_packed else lambda _: None)
+        return PrefetchScheduler(settings, state, send_event if job.is_packed else lambda _: None)
 
     def advance_rounds(self, now):
         item_count = self._job.step_count * self._job.settings.global_batch_size

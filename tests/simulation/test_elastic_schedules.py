@@ -16,7 +16,7 @@ from tests.simulation.runner import Summary, run_schedules
 REQUIRED_STATES = {
     *(f"storage: write {name}" for name in ("step-log", "bad-rows", "manifests")),
     *(f"storage: write {name} record" for name in ("start", "commit")),
-    *(f"coordinator: receive {name}" for name in ("GroupJoin", "PhaseSummary", "HoldingUpdate")),
+    *(f"coordinator: receive {name}" for name in ("GroupJoin", "PhaseSummary", "OwnershipUpdate")),
     *(f"worker: receive {name}" for name in ("GroupStart", "Grant", "Limit", "PhaseEnd")),
     "coordinator: lose link",
     "trainer: take step",

@@ -19,7 +19,7 @@ REQUIRED_STATES = {
     "coordinator: receive Leave",
     "coordinator: receive FailureReport",
     "coordinator: receive ProbeReport",
-    "worker: receive FailureVerdict",
+    "worker: receive FailureReply",
     "storage: read manifests",
     "storage: write start record",
     "storage: write bad-rows",

@@ -9,8 +9,7 @@ from contextlib import closing
 import pytest
 
 from exactstream.errors import StorageError
-from exactstream.storage import open_store
-from exactstream.storage import unlisted_objects as remnants
+from exactstream.storage import open_store, unlisted_objects
 from exactstream.storage.base import ObjectChangedError
 from exactstream.storage.object_editor import ObjectEditor
 from tests.support.fault_proxy import run_fault_proxy
@@ -70,14 +69,14 @@ def test_parts_are_copied_through_a_proxy(store, bucket, monkeypatch):
 
 
 def test_server_that_cannot_copy_parts_gets_the_whole_object(store, monkeypatch):
-    send_request = remnants.send_botocore_request
+    send_request = unlisted_objects.send_botocore_request
 
     def refuse_copies(store, request, verb):
         if "CopySource" in request.keywords:
             raise StorageError("NotImplemented")
         return send_request(store, request, verb)
 
-    monkeypatch.setattr(remnants, "send_botocore_request", refuse_copies)
+    monkeypatch.setattr(unlisted_objects, "send_botocore_request", refuse_copies)
     expected = edit_object(store, [PART_BYTES + 7], b"moved frame")
     assert store.read_object("object") == expected
 

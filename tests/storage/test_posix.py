@@ -13,7 +13,7 @@ import pytest
 from exactstream.errors import StorageError
 from exactstream.storage import ObjectChangedError, StorageOptions, open_store
 from exactstream.storage.posix.store import SequentialReader
-from exactstream.storage.unlisted_objects import clean_remnants
+from exactstream.storage.unlisted_objects import clean_unlisted_objects
 
 
 @pytest.fixture(params=["unnamed", "named"])
@@ -207,6 +207,6 @@ def test_deletion_of_a_temporary_file_is_synced(tmp_path, monkeypatch):
     (tmp_path / f"copy/.exactstream-temporary-{'0' * 24}").write_text("erased text")
     synced_inodes = []
     monkeypatch.setattr(os, "fsync", lambda fd: synced_inodes.append(os.fstat(fd).st_ino))
-    clean_remnants(store, ["copy/"])
+    clean_unlisted_objects(store, ["copy/"])
     assert [path.name for path in (tmp_path / "copy").iterdir()] == ["notes"]
     assert synced_inodes == [(tmp_path / "copy").stat().st_ino]

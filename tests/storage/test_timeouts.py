@@ -18,7 +18,7 @@ from exactstream import Loader, LoaderOptions, StorageOptions, build_index
 from exactstream.errors import StorageError
 from exactstream.storage import open_store
 from exactstream.storage.posix import mounts
-from exactstream.storage.unlisted_objects import clean_remnants
+from exactstream.storage.unlisted_objects import clean_unlisted_objects
 from exactstream.threads import DaemonThreadPool
 from tests.storage.test_moved_corpus import copy_objects
 from tests.support.jsonl_files import encode_rows
@@ -177,7 +177,7 @@ def test_search_for_temporary_files_is_retried_and_times_out(tmp_path, monkeypat
 
     (path := tmp_path / "copies/a/.exactstream-temporary-0f").parent.mkdir(parents=True)
     path.touch()
-    clean = partial(clean_remnants, open_store(tmp_path, SHORT_TIMEOUTS), ["copies/"])
+    clean = partial(clean_unlisted_objects, open_store(tmp_path, SHORT_TIMEOUTS), ["copies/"])
     scan_directory, call_numbers, is_released = os.scandir, count(), threading.Event()
     monkeypatch.setattr(os, "scandir", fail_first_scan)
     try:

@@ -10,17 +10,17 @@ import msgspec
 import numpy as np
 
 from exactstream.checkpoint.bad_rows import encode_bad_rows
-from exactstream.coordination.coordinator.audited_planner import AuditedPlanner
 from exactstream.coordination.coordinator.collector import CheckpointCollector
+from exactstream.coordination.coordinator.validating_planner import ValidatingPlanner
 from exactstream.coordination.messages import CursorReport, RunSettings
 from exactstream.formats.row_table import create_object_array
-from exactstream.order.buffers import RowResults, SkippedRows
+from exactstream.order.buffers import QueueUpdate, SkippedRows
 from exactstream.order.events import ProbeReport, ProbeRequest
 from exactstream.order.invariants import check_state
 from exactstream.order.packing.token_fields import create_records
 from exactstream.order.packing.token_rows import TokenRows
 from exactstream.order.sequencer import Sequencer
-from exactstream.order.state import BadRow, JobState, RowOutcome
+from exactstream.order.state import BadRow, JobState, ProbeResult
 from tests.support.row_variants import EXCLUDED, FILTERED, RevisedLength
 from tests.support.sequential_model import Item
 
@@ -55,15 +55,15 @@ def create_results(sequencer, is_packed, queue_ids, counts, row_ids, get_lengths
     batch = TokenRows.from_arrays(values) if is_packed else create_object_array(values)
     skipped = (np.flatnonzero([n is kind for n in lengths]) for kind in (EXCLUDED, FILTERED))
     create_dropped_row = partial(create_bad_row, "dropped")
-    return RowResults(
+    return QueueUpdate(
         queue_ids, counts, row_ids, batch, bad_rows, SkippedRows(*skipped, create_dropped_row)
     )
 
 
 def create_probe_report(request, lengths):
-    """Do the pipeline's work for one request of the auditor."""
+    """Do the pipeline's work for one request of the validator."""
     outcomes = [
-        RowOutcome(i, "ValueError" if lengths[i] is None else None, 0) for i in request.row_ids
+        ProbeResult(i, "ValueError" if lengths[i] is None else None, 0) for i in request.row_ids
     ]
     return ProbeReport(request.request_id, outcomes)
 
@@ -95,7 +95,7 @@ class MemoryJob:
         self.is_packed = settings.packing is not None
         self.inboxes = [deque() for _ in range(world_size)]
         self.outboxes = [deque() for _ in range(world_size)]
-        self.planner = AuditedPlanner(
+        self.planner = ValidatingPlanner(
             settings, state, world_size, lambda r, e: self.inboxes[r].append(e)
         )
         self.collector = CheckpointCollector(

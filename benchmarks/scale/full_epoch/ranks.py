@@ -9,7 +9,7 @@ import numpy as np
 from benchmarks.scale.full_epoch.corpus import SyntheticCorpus
 from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.coordination.messages import CursorReport
-from exactstream.order.buffers import RowResults
+from exactstream.order.buffers import QueueUpdate
 from exactstream.order.layout import create_layout, read_row_ids
 from exactstream.order.sequencer import Sequencer
 from exactstream.order.state import JobSettings, JobState
@@ -55,7 +55,7 @@ class Rank:
         bad_offsets = np.flatnonzero(corpus.is_bad[row_ids]).tolist()
         bad_rows = {offset: corpus.describe_bad_row(int(row_ids[offset])) for offset in bad_offsets}
         values = np.empty(len(row_ids), object)
-        self._sequencer.buffer.add_rows(RowResults(queue_ids, counts, row_ids, values, bad_rows))
+        self._sequencer.buffer.add_rows(QueueUpdate(queue_ids, counts, row_ids, values, bad_rows))
 
     def consume_steps(self, stop_step: int) -> list[Step]:
         queue = self._sequencer.builder.steps

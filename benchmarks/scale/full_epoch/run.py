@@ -9,8 +9,8 @@ import numpy as np
 from benchmarks.scale.hosts import HostPool
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.checkpoint.run_log import RunLog, RunLogSettings
-from exactstream.coordination.coordinator.audited_planner import AuditedPlanner
 from exactstream.coordination.coordinator.collector import CheckpointCollector
+from exactstream.coordination.coordinator.validating_planner import ValidatingPlanner
 from exactstream.coordination.messages import CheckpointOutcome, RunSettings
 from exactstream.order.events import PlannerEvent, SummaryRequest
 from exactstream.order.state import JobSettings
@@ -30,7 +30,7 @@ class Run:
         self.exhausted_rounds: set[int] = set()  # Each starts with a rebalance or the tail.
         self._hosts = hosts
         self._inboxes = [[] for _ in range(world_size)]
-        self._planner = AuditedPlanner(settings, self.start, world_size, self._queue_event)
+        self._planner = ValidatingPlanner(settings, self.start, world_size, self._queue_event)
         self._collector = CheckpointCollector(
             RunSettings(settings, world_size), self._planner, 1, _raise_refusal
         )

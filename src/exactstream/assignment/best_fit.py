@@ -110,37 +110,40 @@ def _pack_items(
     problem: Problem, shape: _Shape, time: int, *, may_overflow: bool
 ) -> IntArray | None:
     """Return each item's bin. With `may_overflow`, only `max_tokens` can make this fail."""
-    rooms = np.repeat(shape.list_capacities(time), problem.world_size)
-    token_rooms, bins = np.full(len(rooms), problem.max_tokens or 0), np.empty_like(problem.costs)
-    seed_count = min(len(rooms), len(bins)) if shape.is_seeded else 0
+    residuals = np.repeat(shape.list_capacities(time), problem.world_size)
+    free_tokens, bins = (
+        np.full(len(residuals), problem.max_tokens or 0),
+        np.empty_like(problem.costs),
+    )
+    seed_count = min(len(residuals), len(bins)) if shape.is_seeded else 0
     stop = len(bins) - seed_count
     bins[stop:] = np.arange(seed_count)
-    rooms[:seed_count] -= problem.costs[stop:]
-    token_rooms[:seed_count] -= problem.token_counts[stop:]
-    group_count = min(stop, -(-len(rooms) // _MAX_GROUP_BIN_COUNT))
+    residuals[:seed_count] -= problem.costs[stop:]
+    free_tokens[:seed_count] -= problem.token_counts[stop:]
+    group_count = min(stop, -(-len(residuals) // _MAX_GROUP_BIN_COUNT))
     for group in range(group_count):
         items, members = slice(group, stop, group_count), slice(group, None, group_count)
-        costs, group_rooms = problem.costs[items], rooms[members].tolist()
+        costs, group_residuals = problem.costs[items], residuals[members].tolist()
         if problem.max_tokens:
             indices = _pack_with_token_limit(
                 costs,
                 problem.token_counts[items],
-                group_rooms,
-                token_rooms[members].tolist(),
+                group_residuals,
+                free_tokens[members].tolist(),
                 may_overflow,
             )
         else:
-            indices = _pack_by_cost(costs, group_rooms, may_overflow)
+            indices = _pack_by_cost(costs, group_residuals, may_overflow)
         if len(indices) < len(costs):
             return None
         bins[items] = np.array(indices[::-1]) * group_count + group
     return bins
 
 
-def _pack_by_cost(costs: IntArray, rooms: list[int], may_overflow: bool) -> list[int]:
+def _pack_by_cost(costs: IntArray, residuals: list[int], may_overflow: bool) -> list[int]:
     """Return the bins of the items, costliest first, up to the first that does not fit."""
-    bin_count, bins = len(rooms), []
-    keys = sorted(room * bin_count + index for index, room in enumerate(rooms))
+    bin_count, bins = len(residuals), []
+    keys = sorted(residual * bin_count + index for index, residual in enumerate(residuals))
     for cost in (costs[::-1] * bin_count).tolist():
         if (position := bisect_left(keys, cost)) == bin_count:
             if not may_overflow:
@@ -154,25 +157,27 @@ def _pack_by_cost(costs: IntArray, rooms: list[int], may_overflow: bool) -> list
 def _pack_with_token_limit(
     costs: IntArray,
     token_counts: IntArray,
-    rooms: list[int],
-    token_rooms: list[int],
+    residuals: list[int],
+    free_tokens: list[int],
     may_overflow: bool,
 ) -> list[int]:
     """Like `_pack_by_cost`. A bin's key is the cost up to which every item fits in both ways."""
-    bin_count, bins = len(rooms), []
+    bin_count, bins = len(residuals), []
     token_limits = np.maximum.accumulate(token_counts).tolist()
-    cost_limits = [*(costs - 1).tolist(), max(rooms)]  # By the first item with too many tokens.
-    limits = (cost_limits[bisect_right(token_limits, room)] for room in token_rooms)
-    keys = sorted(room * bin_count + index for index, room in enumerate(map(min, rooms, limits)))
+    cost_limits = [*(costs - 1).tolist(), max(residuals)]  # By the first item with too many tokens.
+    limits = (cost_limits[bisect_right(token_limits, residual)] for residual in free_tokens)
+    keys = sorted(
+        residual * bin_count + index for index, residual in enumerate(map(min, residuals, limits))
+    )
     for cost, token_count in zip(costs[::-1].tolist(), token_counts[::-1].tolist(), strict=True):
         if (position := bisect_left(keys, cost * bin_count)) == bin_count:
             positions = islice(range(bin_count - 1, -1, -1), _MAX_SCANNED_BIN_COUNT * may_overflow)
-            fitting = (p for p in positions if token_rooms[keys[p] % bin_count] >= token_count)
+            fitting = (p for p in positions if free_tokens[keys[p] % bin_count] >= token_count)
             if (position := next(fitting, -1)) < 0:
                 break
         bins.append(index := keys.pop(position) % bin_count)
-        rooms[index] = room = rooms[index] - cost
-        token_rooms[index] = token_room = token_rooms[index] - token_count
+        residuals[index] = residual = residuals[index] - cost
+        free_tokens[index] = token_room = free_tokens[index] - token_count
         limit = cost_limits[bisect_right(token_limits, token_room)]
-        insort(keys, (room if room < limit else limit) * bin_count + index)
+        insort(keys, (residual if residual < limit else limit) * bin_count + index)
     return bins

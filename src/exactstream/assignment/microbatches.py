@@ -109,21 +109,21 @@ def _spread_items(
 
 def _cut_in_order(token_counts: list[int], positions: list[int], max_tokens: int) -> list[int]:
     """Return levels that follow `positions`. This joins the fragments of full sequences again."""
-    levels, level, room = [0] * len(token_counts), 0, max_tokens
+    levels, level, free_count = [0] * len(token_counts), 0, max_tokens
     for item in sorted(range(len(levels)), key=positions.__getitem__):
-        if token_counts[item] > room:
-            level, room = level + 1, max_tokens
-        levels[item], room = level, room - token_counts[item]
+        if token_counts[item] > free_count:
+            level, free_count = level + 1, max_tokens
+        levels[item], free_count = level, free_count - token_counts[item]
     return levels
 
 
 def _pack_tokens(token_counts: list[int], max_tokens: int) -> list[int]:
     """Return the levels of "best fit decreasing" by tokens."""
-    levels, rooms = [0] * len(token_counts), list[tuple[int, int]]()
+    levels, free_counts = [0] * len(token_counts), list[tuple[int, int]]()
     for item in sorted(range(len(levels)), key=token_counts.__getitem__, reverse=True):
-        position = bisect_left(rooms, (token_counts[item], 0))
-        room, levels[item] = (
-            rooms.pop(position) if position < len(rooms) else (max_tokens, position)
+        position = bisect_left(free_counts, (token_counts[item], 0))
+        free_count, levels[item] = (
+            free_counts.pop(position) if position < len(free_counts) else (max_tokens, position)
         )
-        insort(rooms, (room - token_counts[item], levels[item]))
+        insort(free_counts, (free_count - token_counts[item], levels[item]))
     return levels

@@ -40,7 +40,7 @@ def improve_bins(problem: Problem, bins: IntArray, bound: int) -> IntArray:
 def _compute_targets(problem: Problem, bins: IntArray, bound: int) -> IntArray:
     """Return each bin's target: its level's mean load, or the level's costliest item.
 
-    A level of the second kind has room, by which the targets of the others are lowered.
+    A level of the second kind has spare capacity, by which the targets of the others are lowered.
     """
     loads = problem.compute_loads(bins)
     means, floors = loads.sum(axis=1) // problem.world_size, np.zeros(len(loads), np.int64)
@@ -71,12 +71,12 @@ def _exchange_items(
     sums = _sum_subsets(np.append(2 * weights, 0).astype(np.int32)[offers])
     new_gaps = np.abs((gaps + sums[:, 1:])[None] - sums[:, None, :1])
     if problem.max_tokens:
-        rooms = problem.max_tokens - sum_by_bin(bins, problem.token_counts, bin_count)
+        free_tokens = problem.max_tokens - sum_by_bin(bins, problem.token_counts, bin_count)
         dtype = np.int32 if problem.max_tokens < 1 << 28 else np.int64
         tokens = _sum_subsets(np.append(problem.token_counts, 0).astype(dtype)[offers])
         given, taken = tokens[:, None, :1], tokens[None, :, 1:]
-        is_over = given > taken + rooms[low_bins].astype(dtype)
-        is_over |= taken > given + rooms[high_bins].astype(dtype)
+        is_over = given > taken + free_tokens[low_bins].astype(dtype)
+        is_over |= taken > given + free_tokens[high_bins].astype(dtype)
         new_gaps |= is_over * np.int32(_MAX_GAP)
     new_gaps = new_gaps.reshape(-1, *gaps.shape)
     gains = gaps - new_gaps.min(axis=0)

@@ -260,10 +260,10 @@ class Assignment(Message, frozen=True):
     state: JobState
     run_number: int | None
     replay: ReplayTask | None = None  # If set, a `Reassignment` follows the workers' reports.
-    awaits_samples: bool = False  # Whether the first step must wait for a `SampleReceipt`.
+    awaits_samples: bool = False  # Whether the first step must wait for a `SampleAck`.
 
 
-class SampleReceipt(Message, frozen=True):
+class SampleAck(Message, frozen=True):
     """The checkpoint location has the samples of the run's new functions."""
 
 
@@ -366,7 +366,7 @@ CoordinatorMessage = (
     | SettingsRequest
     | Assignment
     | Reassignment
-    | SampleReceipt
+    | SampleAck
     | LivenessReply
     | StatusReply
     | HeartbeatRequest

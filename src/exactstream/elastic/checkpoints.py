@@ -25,9 +25,9 @@ from exactstream.coordination.messages import (
     DependencyResult,
     RunSettings,
 )
-from exactstream.elastic.audit import GroupAuditor
 from exactstream.elastic.group_log import GroupLog
 from exactstream.elastic.messages import ModelPosition, NextBlocks
+from exactstream.elastic.validator import GroupValidator
 from exactstream.errors import (
     CheckpointLocationLostError,
     GroupError,
@@ -91,7 +91,7 @@ class GroupCheckpoints(CheckpointQuorum):
         replica_count: int,
         timeouts: TimeoutOptions,
         get_log: Callable[[], StepLog],
-        auditor: GroupAuditor,
+        validator: GroupValidator,
         submit_task: SubmitTask,
         send_outcome: Callable[[int, CheckpointOutcome], None],
         end_group: Callable[[Exception], None],
@@ -104,14 +104,14 @@ class GroupCheckpoints(CheckpointQuorum):
         self._group_log = group_log
         self._run_number = run_number
         self._get_log = get_log
-        self._auditor = auditor
+        self._validator = validator
         self._submit_task = submit_task
         self._end_group = end_group
         self._next_blocks = next_blocks or NextBlockTable()
         self._model_run_numbers = {run_number}  # The groups whose models follow its checkpoints.
         self._prepared: PendingCheckpoint | None = None  # The next to commit.
         self._state: JobState | None = None  # That of `_prepared`, once it is read.
-        self._is_state_audited = False
+        self._is_state_validated = False
         self._last_item: int | None = None  # That of the last commit, whatever its outcome.
         commit_checkpoints = partial(group_log.commit_checkpoints, run_number)
         self._commits = CommitQueue(commit_checkpoints, submit_task, self._maintain_location)
@@ -130,7 +130,7 @@ class GroupCheckpoints(CheckpointQuorum):
     @property
     def are_samples_stored(self) -> bool:
         """Whether steps may be delivered. A later skip needs the samples of changed functions."""
-        return self._are_samples_stored or not self._auditor.has_owners  # As at the job's end.
+        return self._are_samples_stored or not self._validator.has_owners  # As at the job's end.
 
     @property
     def dependent_members(self) -> set[int]:
@@ -227,10 +227,10 @@ class GroupCheckpoints(CheckpointQuorum):
                     if quorum._refuse_deviating(key):
                         continue
                     self._prepare_state(quorum, key, pending)
-                if self._state and self._audit_state(self._state):
+                if self._state and self._validate_state(self._state):
                     del quorum._pending[key]
                     self._commit_state(quorum, key, self._state, pending.reports[0])
-                elif self._state and quorum._has_ended and not self._auditor.has_owners:
+                elif self._state and quorum._has_ended and not self._validator.has_owners:
                     quorum._refuse_checkpoint(key, END_REASON)  # Nobody could answer its probes.
                 else:
                     return
@@ -247,23 +247,23 @@ class GroupCheckpoints(CheckpointQuorum):
                 self._state = future.result()
 
         item_number, log = _get_item(pending), self._get_log()
-        self._prepared, self._state, self._is_state_audited = pending, None, False
+        self._prepared, self._state, self._is_state_validated = pending, None, False
         if item_number >= log.start_item:
             self._state = log.create_state(item_number, key[0])
         else:
             task = partial(self._group_log.read_state, item_number, key[0])
             self._submit_task(task, finish_reading)
 
-    def _audit_state(self, state: JobState) -> bool:
+    def _validate_state(self, state: JobState) -> bool:
         """Return whether the transform's checks allow the commit. Raise if they never will."""
-        if not self._is_state_audited:
-            self._is_state_audited = True
+        if not self._is_state_validated:
+            self._is_state_validated = True
             sources = zip(state.phase.sources, state.cursors, state.bad_row_counts, strict=True)
             for source, cursors, bad_row_count in sources:
                 name, position_count = source.settings.name, sum(cursors.cursors)
-                self._auditor.check_checkpoint(name, source.epoch, position_count, bad_row_count)
+                self._validator.check_checkpoint(name, source.epoch, position_count, bad_row_count)
         # After the job's end, no new ownership starts that could answer a probe.
-        return self._auditor.allows_commit or (state.has_ended and not self._auditor.has_owners)
+        return self._validator.allows_commit or (state.has_ended and not self._validator.has_owners)
 
     def _commit_state(
         self, quorum: "GroupCheckpoints", key: CheckpointKey, state: JobState, report: CursorReport
@@ -277,12 +277,12 @@ class GroupCheckpoints(CheckpointQuorum):
         self._next_blocks.advance_to_item(item_number)
         state = replace(
             state,
-            samples=self._auditor.samples,
+            samples=self._validator.samples,
             earlier_samples={},
             withheld_rows=(),
             pending_skip_rows=(),
             resume_blocks=self._next_blocks.copy_blocks(),
-            listed_error_types=tuple(self._auditor.listed_error_types),
+            listed_error_types=tuple(self._validator.listed_error_types),
         )
         chunks = encode_bad_rows(rows)
         request = CheckpointRequest(
@@ -314,10 +314,10 @@ class GroupCheckpoints(CheckpointQuorum):
             logger.warning("Maintenance of the checkpoint location failed: %s", error)
 
     def _store_samples(self) -> None:
-        auditor, names = self._auditor, self._unsampled_names
-        if not auditor.sampled_names.issuperset(names):
+        validator, names = self._validator, self._unsampled_names
+        if not validator.sampled_names.issuperset(names):
             return
-        if (samples := {name: auditor.samples[name] for name in names}) != self._samples:
+        if (samples := {name: validator.samples[name] for name in names}) != self._samples:
             self._samples = samples
             task = partial(write_run_samples, self._group_log.store, self._run_number, samples)
             self._submit_task(task, self._finish_samples)

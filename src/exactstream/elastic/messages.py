@@ -22,13 +22,13 @@ from exactstream.errors import GroupError
 from exactstream.exchange.messages import PeerAddress, RelayedReply, RelayedRequest
 from exactstream.metrics import Stall
 from exactstream.order.events import (
-    AuditEvent,
-    AuditorEvent,
     Message,
     PhaseChange,
     Progress,
     SplitSummary,
     SummaryRequest,
+    ValidationReport,
+    ValidatorEvent,
 )
 from exactstream.order.state import BadRow, BlockRecords, JobState
 from exactstream.order.steps import StepSummary
@@ -53,7 +53,7 @@ class HostedCoordinator(Struct, frozen=True, array_like=True):
     priority: int
 
 
-class Holding(Struct, frozen=True, array_like=True):
+class OwnershipInfo(Struct, frozen=True, array_like=True):
     """An ownership that a worker has. It can offer the items of `split_ids` in this range."""
 
     ownership_number: int
@@ -93,7 +93,7 @@ class GroupJoin(Message, frozen=True):
     position: ModelPosition | None
     timeout_seconds: float
     last_run_number: int  # Of its last group. Above 0, it is a survivor.
-    holdings: list[Holding]
+    ownership_infos: list[OwnershipInfo]
 
 
 class JoinCancel(Message, frozen=True):
@@ -113,12 +113,12 @@ class Ping(Message, frozen=True):
 class ServerHeartbeat(Message, frozen=True):
     """The worker joins no group, and offers to own `weight` times as many splits as a member.
 
-    A leader admits it with a `GroupStart`, and sends a `Dismissal` after the end of the data.
+    A leader admits it with a `GroupStart`, and sends a `LeaveAck` after the end of the data.
     """
 
     weight: float
-    lineage_id: str  # Of `holdings`.
-    holdings: list[Holding]
+    lineage_id: str  # Of `ownership_infos`.
+    ownership_infos: list[OwnershipInfo]
 
 
 class Consumption(Message, frozen=True):
@@ -134,7 +134,7 @@ class PlanRequest(Message, frozen=True):
     step: int
 
 
-class Farewell(Message, frozen=True):
+class LeaveRequest(Message, frozen=True):
     """The worker closes once the other members have their items of the steps before `step`."""
 
     step: int
@@ -147,8 +147,8 @@ class LaunchFailure(Message, frozen=True):
     error: ErrorDescription
 
 
-class PlanReceipt(Message, frozen=True):
-    """The answer to a `ReceiptRequest`."""
+class PlanAck(Message, frozen=True):
+    """The answer to an `AckRequest`."""
 
     stop_step: int
 
@@ -157,9 +157,7 @@ class GroupRequest(Message, frozen=True):
     """`CursorReport.slot` is an item number here, and the report has no cursors or bad rows."""
 
     run_number: int
-    message: (
-        Consumption | PlanRequest | PlanReceipt | CursorReport | DependencyResult | StopProposal
-    )
+    message: Consumption | PlanRequest | PlanAck | CursorReport | DependencyResult | StopProposal
     activity: Activity | None = None
 
 
@@ -196,7 +194,7 @@ class OwnerFailure(Message, frozen=True):
     error: ErrorDescription
 
 
-class HoldingUpdate(Message, frozen=True):
+class OwnershipUpdate(Message, frozen=True):
     """A kept ownership's first message after a takeover. An ended one has a `stop_item` of 0.
 
     The previous leader may have changed the range since the `GroupJoin`.
@@ -211,21 +209,21 @@ class OwnerReport(Message, frozen=True):
 
     ownership_number: int
     messages: list[
-        HoldingUpdate
+        OwnershipUpdate
         | Progress
         | PhaseSummary
         | SlotReport
         | ItemOffer
         | NextBlocks
         | OwnerFailure
-        | AuditEvent
+        | ValidationReport
     ]
 
 
 # From a coordinator.
 
 
-class Coordinators(Message, frozen=True):
+class CoordinatorList(Message, frozen=True):
     """Those that connected workers host. The answer to a first `Hello`, and sent at each change."""
 
     addresses: list[CoordinatorAddress]
@@ -267,7 +265,7 @@ class GroupStart(Message, frozen=True):
     split_count: int
     source_names: tuple[str, ...]
     kept_ownership_numbers: list[int]
-    # Set if the sender has taken over. Each listed number then gets a `HoldingUpdate`, followed by
+    # Set if the sender has taken over. Each listed number then gets an `OwnershipUpdate`, and then
     # the last `Progress`, the `SlotReport`s that end after this item, and the offers.
     logged_item: int | None = None
     # For a worker's first group: a state of the lineage without splits, which names its indexes.
@@ -314,19 +312,19 @@ class PlanPreview(Message, frozen=True):
     addresses: dict[int, PeerAddress]
 
 
-class ReceiptRequest(Message, frozen=True):
-    """Asks for a `PlanReceipt` once the member has all its items before `stop_step`."""
+class AckRequest(Message, frozen=True):
+    """Asks for a `PlanAck` once the member has all its items before `stop_step`."""
 
     stop_step: int
 
 
 class GroupEvent(Message, frozen=True):
     run_number: int
-    message: MemberPlans | ReceiptRequest | CheckpointOutcome | StopQuery | StopDecision
+    message: MemberPlans | AckRequest | CheckpointOutcome | StopQuery | StopDecision
 
 
-class Dismissal(Message, frozen=True):
-    """The answer to `Farewell`."""
+class LeaveAck(Message, frozen=True):
+    """The answer to `LeaveRequest`."""
 
 
 class Grant(Message, frozen=True):
@@ -354,9 +352,9 @@ class PhaseEnd(Message, frozen=True):
     change: PhaseChange
 
 
-class OwnerOrder(Message, frozen=True):
+class OwnerCommand(Message, frozen=True):
     ownership_number: int
-    message: Grant | Limit | PhaseEnd | AuditorEvent
+    message: Grant | Limit | PhaseEnd | ValidatorEvent
 
 
 class PhaseProgress(Message, frozen=True):
@@ -383,7 +381,7 @@ WorkerMessage = (
     | JoinCancel
     | Ping
     | ServerHeartbeat
-    | Farewell
+    | LeaveRequest
     | LaunchFailure
     | GroupRequest
     | OwnerReport
@@ -391,7 +389,7 @@ WorkerMessage = (
     | RelayedReply
 )
 CoordinatorMessage = (
-    Coordinators
+    CoordinatorList
     | SettingsRequest
     | HostRequest
     | Pong
@@ -400,8 +398,8 @@ CoordinatorMessage = (
     | GroupStart
     | GroupEnd
     | GroupEvent
-    | Dismissal
-    | OwnerOrder
+    | LeaveAck
+    | OwnerCommand
     | PhaseProgress
     | Window
     | RelayedRequest

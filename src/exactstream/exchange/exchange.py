@@ -14,8 +14,8 @@ from exactstream.exchange.items import ItemReply, OwnedItems, ReceivedItems, cre
 from exactstream.exchange.messages import (
     ExchangeEvent,
     ExchangeRequest,
+    ItemAck,
     ItemPlans,
-    ItemReceipt,
     ItemReport,
     PeerAddress,
     PlanEnd,
@@ -171,7 +171,7 @@ class ItemExchange:
         )
         if previous_fetch:
             await previous_fetch
-        self._context.send_message(ItemReceipt(message.plans[-1].step + 1))
+        self._context.send_message(ItemAck(message.plans[-1].step + 1))
 
     async def _fetch_step(
         self, plan: StepPlan, addresses: dict[int, PeerAddress], future: Future[ReceivedItems]

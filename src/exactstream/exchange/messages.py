@@ -39,7 +39,7 @@ class ItemPlans(Message, frozen=True):
     released_step: int  # No worker will ask for an earlier step.
 
 
-class ItemReceipt(Message, frozen=True):
+class ItemAck(Message, frozen=True):
     """The worker will ask for no item of a step before `stop_step`."""
 
     stop_step: int
@@ -76,5 +76,5 @@ class PlanEnd(Message, frozen=True):
     reason: str
 
 
-ExchangeRequest = ItemReport | ItemReceipt | StepDemand | RelayedRequest | RelayedReply
+ExchangeRequest = ItemReport | ItemAck | StepDemand | RelayedRequest | RelayedReply
 ExchangeEvent = ItemPlans | PlanEnd | StepDemand | RelayedRequest | RelayedReply

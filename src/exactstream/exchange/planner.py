@@ -13,8 +13,8 @@ from exactstream.assignment.steps import assign_step
 from exactstream.exchange.messages import (
     ExchangeEvent,
     ExchangeRequest,
+    ItemAck,
     ItemPlans,
-    ItemReceipt,
     ItemReport,
     PeerAddress,
     PlanEnd,
@@ -50,8 +50,8 @@ class ExchangePlanner:
         self._addresses: dict[int, PeerAddress] = {}
         self._reports: defaultdict[int, dict[int, StepReport]] = defaultdict(dict)  # By step.
         self._report_stop_steps = [0] * worker_count
-        self._receipt_steps = dict.fromkeys(range(worker_count), 0)  # Of those that still train.
-        self._receipt_step_counts = Counter({0: worker_count})
+        self._ack_steps = dict.fromkeys(range(worker_count), 0)  # Of those that still train.
+        self._ack_step_counts = Counter({0: worker_count})
         self._planned_step_count = 0
         self._demanded_step = -1
         self._plan_end: PlanEnd | None = None
@@ -61,7 +61,7 @@ class ExchangePlanner:
     @property
     def released_step(self) -> float:
         """No worker will ask for an item of an earlier step."""
-        return min(self._receipt_step_counts, default=math.inf)
+        return min(self._ack_step_counts, default=math.inf)
 
     def add_worker(self, worker: int) -> None:
         """Call this for each worker that has joined, before or after the run's start."""
@@ -75,11 +75,11 @@ class ExchangePlanner:
     def handle_message(self, worker: int, message: ExchangeRequest) -> None:
         if isinstance(message, ItemReport):
             self._add_report(worker, message)
-        elif isinstance(message, ItemReceipt):
-            if worker in self._receipt_steps:
+        elif isinstance(message, ItemAck):
+            if worker in self._ack_steps:
                 self.close_consumer(worker)
-                self._receipt_steps[worker] = message.stop_step
-                self._receipt_step_counts[message.stop_step] += 1
+                self._ack_steps[worker] = message.stop_step
+                self._ack_step_counts[message.stop_step] += 1
         elif isinstance(message, StepDemand):
             if message.step > self._demanded_step:
                 self._demanded_step = message.step
@@ -95,10 +95,10 @@ class ExchangePlanner:
 
     def close_consumer(self, worker: int) -> None:
         """Keep no item for `worker`. It still serves its own."""
-        if (step := self._receipt_steps.pop(worker, None)) is not None:
-            self._receipt_step_counts[step] -= 1
-            if not self._receipt_step_counts[step]:
-                del self._receipt_step_counts[step]
+        if (step := self._ack_steps.pop(worker, None)) is not None:
+            self._ack_step_counts[step] -= 1
+            if not self._ack_step_counts[step]:
+                del self._ack_step_counts[step]
 
     def list_awaited_workers(self) -> list[int]:
         """Return the owners of relayed requests, or else those that delay the next plan."""

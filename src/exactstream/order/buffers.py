@@ -34,7 +34,7 @@ RowBatch: TypeAlias = NDArray[np.object_] | TokenRows
 
 
 class SkippedRows(NamedTuple):
-    """The rows of a `RowResults` that are neither delivered nor bad."""
+    """The rows of a `QueueUpdate` that are neither delivered nor bad."""
 
     excluded_offsets: IntArray = EMPTY_INTEGERS
     filtered_offsets: IntArray = EMPTY_INTEGERS
@@ -44,7 +44,7 @@ class SkippedRows(NamedTuple):
 NO_SKIPPED_ROWS = SkippedRows()
 
 
-class RowResults(NamedTuple):
+class QueueUpdate(NamedTuple):
     """The results for the next `counts[i]` positions, at least 1, of each distinct queue."""
 
     queue_ids: IntArray
@@ -114,7 +114,7 @@ class ResultBuffer:
         self._unit_counts = extend_array(self._unit_counts, len(self._queues))
         self._estimator.add_queues()
 
-    def add_rows(self, results: RowResults) -> None:
+    def add_rows(self, results: QueueUpdate) -> None:
         """Append results at the stop indices."""
         records = self._create_records(results, 1)
         self._append_records(results, records, cast(NDArray[Any], results.values))
@@ -226,7 +226,7 @@ class ResultBuffer:
         starts, counts = self._table.starts[queue_ids], self._table.counts[queue_ids]
         return [values[rows].tolist() for rows in map(slice, starts, starts + counts)]
 
-    def _create_records(self, results: RowResults, lengths: IntArray | int) -> IntArray:
+    def _create_records(self, results: QueueUpdate, lengths: IntArray | int) -> IntArray:
         """Return the records of new rows, which have `lengths` unless they are bad or skipped."""
         records = np.zeros((len(results.row_ids), self._field_count), np.int64)
         records[:, ROW_ID], records[:, LENGTH] = results.row_ids, lengths
@@ -248,10 +248,12 @@ class ResultBuffer:
             outcomes[is_withheld & (records[:, LENGTH] > 0)] = 0, EXCLUDED
         return records
 
-    def _list_sources(self, results: RowResults) -> IntArray:
+    def _list_sources(self, results: QueueUpdate) -> IntArray:
         return self._queues.source_indices[results.queue_ids].repeat(results.counts)
 
-    def _append_records(self, results: RowResults, records: IntArray, values: NDArray[Any]) -> None:
+    def _append_records(
+        self, results: QueueUpdate, records: IntArray, values: NDArray[Any]
+    ) -> None:
         unit_counts = sum_groups(records[:, LENGTH], results.counts)
         self._unit_counts[results.queue_ids] += unit_counts
         self._estimator.record_rows(results.queue_ids, results.counts, unit_counts)

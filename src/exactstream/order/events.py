@@ -11,7 +11,7 @@ from exactstream.order.state import (
     BadRow,
     Partition,
     Phase,
-    RowOutcome,
+    ProbeResult,
     SourcePhase,
     TokenRanges,
     select_owned_entries,
@@ -98,7 +98,7 @@ class FailedRow(Struct, frozen=True, array_like=True):
 
 
 class FailureReport(Message, frozen=True):
-    """Rows that have failed on a worker. It skips none of them before the `FailureVerdict`."""
+    """Rows that have failed on a worker. It skips none of them before the `FailureReply`."""
 
     report_id: int
     source: str
@@ -114,7 +114,7 @@ class FailureNotice(Message, frozen=True):
     row_ids: list[int]
 
 
-class FailureVerdict(Message, frozen=True):
+class FailureReply(Message, frozen=True):
     """A second worker has evaluated the rows of a `FailureReport`."""
 
     report_id: int
@@ -129,7 +129,7 @@ class ListedErrorType(Message, frozen=True):
     qualified_name: str
 
 
-class BadRowSurge(Message, frozen=True):
+class BadRowRateExceeded(Message, frozen=True):
     """The worker's recent rows of a source exceed `max_bad_row_fraction`."""
 
     source: str
@@ -155,7 +155,7 @@ class ProbeRequest(Message, frozen=True):
 
 class ProbeReport(Message, frozen=True):
     request_id: int
-    outcomes: list[RowOutcome]
+    outcomes: list[ProbeResult]
     example: str = ""  # The traceback of a bad row.
     content: RowContent = RowContent()
     has_only_long_rows: bool = False  # The rows of a sample were too long to be transformed.
@@ -232,17 +232,17 @@ class PhaseChange(Message, frozen=True):
 
 
 RangeEvent = RangeRequest | RangeResponse  # The coordinator passes them between two workers.
-AuditEvent = (
+ValidationReport = (
     TransformNotice
     | AcceptedRow
     | FailureReport
     | ListedErrorType
-    | BadRowSurge
+    | BadRowRateExceeded
     | ProbeReport
     | ProbeFailure
     | RangeEvent
 )
-SequencerEvent = Progress | SlotReport | SummaryReport | PrefetchFailure | AuditEvent
+SequencerEvent = Progress | SlotReport | SummaryReport | PrefetchFailure | ValidationReport
 # Each is for one worker, and not for its replicas.
-AuditorEvent = ProbeRequest | FailureVerdict | FailureNotice | RangeEvent
-PlannerEvent = Confirmation | SummaryRequest | PhaseChange | AuditorEvent
+ValidatorEvent = ProbeRequest | FailureReply | FailureNotice | RangeEvent
+PlannerEvent = Confirmation | SummaryRequest | PhaseChange | ValidatorEvent

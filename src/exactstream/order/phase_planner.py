@@ -102,7 +102,7 @@ class Planner:
 
     @property
     def evaluated_round(self) -> int:
-        """No worker needs another one, as for a verdict, to assemble the rounds before this."""
+        """No worker needs another one, as for a `FailureReply`, to assemble the earlier rounds."""
         return self._early_end[1] - 1 if self._lagging_workers else self.confirmed_round
 
     @property

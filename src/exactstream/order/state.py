@@ -368,7 +368,7 @@ class SourceCursors(Struct, frozen=True):
         return self.token_checksums or [0] * len(self.cursors)
 
 
-class RowOutcome(Struct, frozen=True, array_like=True, gc=False):
+class ProbeResult(Struct, frozen=True, array_like=True, gc=False):
     """What decoding and transforming one row gave."""
 
     row_id: int
@@ -377,13 +377,13 @@ class RowOutcome(Struct, frozen=True, array_like=True, gc=False):
     is_filtered: bool = False
     token_digest: int = 0  # Set for a packed row with other fields, which may be random.
 
-    def has_same_tokens(self, other: "RowOutcome") -> bool:
+    def has_same_tokens(self, other: "ProbeResult") -> bool:
         if self.token_digest and other.token_digest:
             return self.token_digest == other.token_digest
         return self.digest == other.digest
 
 
-Samples = dict[str, list[RowOutcome]]  # By source name.
+Samples = dict[str, list[ProbeResult]]  # By source name.
 
 
 class CompiledRowIds(Struct, frozen=True):

@@ -9,13 +9,13 @@ from typing import Generic, Protocol, TypeVar
 from exactstream.order.events import (
     FailedRow,
     FailureNotice,
+    FailureReply,
     FailureReport,
-    FailureVerdict,
     PhaseChange,
     PlannerEvent,
 )
 
-# Withheld tasks keep their blocks in memory. An ownership's tasks last 30 ms, and a verdict can
+# Withheld tasks keep their blocks in memory. An ownership's tasks last 30 ms, and a reply can
 # take 0.5 s on busy machines.
 _MAX_TASK_COUNT = 32
 
@@ -28,7 +28,7 @@ class GateListener(Protocol[T_contra]):
     def finish_tasks(self, *, should_wait: bool) -> None:
         """Call `add_task` for the oldest started tasks; with `should_wait`, for all."""
 
-    def retry_rows(self, task: T_contra, source: str, verdict: FailureVerdict) -> None:
+    def retry_rows(self, task: T_contra, source: str, reply: FailureReply) -> None:
         """Give `task` results for the rows that the other worker has accepted, or raise."""
 
     def release_task(self, task: T_contra) -> None:
@@ -46,7 +46,7 @@ class GateListener(Protocol[T_contra]):
 class _WithheldTask(Generic[T]):
     task: T
     source_indices: set[int]
-    report_count: int = 0  # Those without a verdict.
+    report_count: int = 0  # Those without a reply.
 
 
 class ConfirmationGate(Generic[T]):
@@ -70,14 +70,14 @@ class ConfirmationGate(Generic[T]):
         self._report_ids = count()
         self._reports: dict[int, tuple[_WithheldTask[T], str]] = {}  # With the source name.
         self._deferred_events: deque[PlannerEvent] = deque()  # From a `PhaseChange` on.
-        self._is_draining = False  # Whether the first of them waits only for verdicts.
+        self._is_draining = False  # Whether the first of them waits only for replies.
 
     @property
     def has_capacity(self) -> bool:
         return not self._is_draining and len(self._tasks) < _MAX_TASK_COUNT
 
     @property
-    def is_waiting_for_verdict(self) -> bool:
+    def is_waiting_for_reply(self) -> bool:
         return bool(self._reports)
 
     @property
@@ -98,8 +98,8 @@ class ConfirmationGate(Generic[T]):
 
     def handle_event(self, event: PlannerEvent) -> None:
         """Apply events in order. A `PhaseChange` waits for the tasks whose positions it moves."""
-        if isinstance(event, FailureVerdict):
-            self._apply_verdict(event)
+        if isinstance(event, FailureReply):
+            self._apply_reply(event)
         elif isinstance(event, FailureNotice):
             self._confirmed_rows.update((event.source, row_id) for row_id in event.row_ids)
         else:
@@ -123,14 +123,12 @@ class ConfirmationGate(Generic[T]):
             self._listener.apply_event(events.popleft())
         return len(events) < event_count
 
-    def _apply_verdict(self, verdict: FailureVerdict) -> None:
-        if (
-            verdict.report_id not in self._reports
-        ):  # Each replica that shares the pipeline gets one.
+    def _apply_reply(self, reply: FailureReply) -> None:
+        if reply.report_id not in self._reports:  # Each replica that shares the pipeline gets one.
             return
-        withheld, source = self._reports.pop(verdict.report_id)
-        if verdict.accepted_row_ids:
-            self._listener.retry_rows(withheld.task, source, verdict)
+        withheld, source = self._reports.pop(reply.report_id)
+        if reply.accepted_row_ids:
+            self._listener.retry_rows(withheld.task, source, reply)
         withheld.report_count -= 1
         self._release_tasks()
 

@@ -1,4 +1,4 @@
-"""The thread that drives a rank's `Scheduler`, in the trainer or in a pipeline process."""
+"""The thread that drives a rank's `PrefetchScheduler`, in the trainer or in a pipeline process."""
 
 import logging
 import math
@@ -17,7 +17,6 @@ import numpy as np
 
 from exactstream.errors import format_message, get_error_type_name
 from exactstream.order.events import (
-    AuditorEvent,
     PhaseChange,
     PlannerEvent,
     PrefetchFailure,
@@ -26,6 +25,7 @@ from exactstream.order.events import (
     SequencerEvent,
     SummaryRequest,
     TransformNotice,
+    ValidatorEvent,
 )
 from exactstream.order.packing.sequences import PackedSequences
 from exactstream.order.state import JobState
@@ -33,7 +33,7 @@ from exactstream.order.steps import SOURCE_INDEX, Step, StepBoundary
 from exactstream.pipeline.peer_reader import PeerReader
 from exactstream.pipeline.row_processor import RowProcessor
 from exactstream.pipeline.row_requests import transform_requested_rows
-from exactstream.pipeline.scheduler import POLL_SECONDS, Scheduler
+from exactstream.pipeline.scheduler import POLL_SECONDS, PrefetchScheduler
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.pipeline.step_queue import (
     REFILL_SHARE,
@@ -99,7 +99,7 @@ class Pipeline:
 
     Attributes:
         consumed_step_count: The steps that no longer count towards the prefetch limits.
-        demanded_step_count: See `Scheduler.demand_steps`. Call `wake_thread` after a change.
+        demanded_step_count: See `PrefetchScheduler.demand_steps`. A change needs `wake_thread`.
         transform_rows: See `transform_requested_rows`.
     """
 
@@ -124,7 +124,7 @@ class Pipeline:
         recorder = BadRowRecorder(job, send_event)
         self.describe_main_cause = recorder.describe_main_cause
         # The thread deletes these three when it stops, which releases all blocks and rows.
-        self._scheduler = Scheduler(settings, state, send_event)
+        self._scheduler = PrefetchScheduler(settings, state, send_event)
         self._processor = RowProcessor(self._scheduler, pool, settings, state, recorder, send_event)
         self._probes = ProbeQueue(
             job,
@@ -243,7 +243,7 @@ class Pipeline:
         scheduler, processor, now = self._scheduler, self._processor, time.monotonic()
         is_busy = is_busy or (processor.has_capacity and scheduler.can_advance)
         self._is_waiting_for_planner = not is_busy and (
-            scheduler.is_waiting_for_planner or processor.gate.is_waiting_for_verdict
+            scheduler.is_waiting_for_planner or processor.gate.is_waiting_for_reply
         )
         if not is_busy or now >= self._status_time:
             self._status_time = now + _STATUS_SECONDS * is_busy
@@ -278,7 +278,7 @@ class Pipeline:
         elif isinstance(event, ProbeRequest):
             self._probes.add_request(event)
         elif event is not None:
-            self._event_count += not isinstance(event, AuditorEvent)
+            self._event_count += not isinstance(event, ValidatorEvent)
             if isinstance(event, SummaryRequest | PhaseChange):
                 self._unanswered_event = event
             self._processor.handle_event(event)

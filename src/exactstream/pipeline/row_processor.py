@@ -16,10 +16,10 @@ from exactstream.formats.row_table import CODEC, create_object_array, map_values
 from exactstream.formats.token_blocks import TokenLayout, locate_tokens, remove_separator
 from exactstream.order.buffers import SkippedRows
 from exactstream.order.events import (
-    AuditEvent,
-    FailureVerdict,
+    FailureReply,
     PhaseChange,
     PlannerEvent,
+    ValidationReport,
 )
 from exactstream.order.packing.token_rows import NO_TOKENS, TokenRows
 from exactstream.order.ragged import encode_runs
@@ -32,7 +32,7 @@ from exactstream.order.state import (
     list_plain_sources,
 )
 from exactstream.pipeline.confirmation_gate import ConfirmationGate, FailureGroup
-from exactstream.pipeline.scheduler import Scheduler, TaskResult
+from exactstream.pipeline.scheduler import PrefetchScheduler, TaskResult
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.reading.memory import estimate_object_bytes
 from exactstream.reading.source_rows import SourceRow, describe_row
@@ -43,7 +43,7 @@ from exactstream.transform.confirmation import describe_failed_row, group_failed
 from exactstream.transform.executor import TransformPool
 from exactstream.transform.failure_classifier import (
     FailureClassifier,
-    RowResult,
+    TransformedRow,
     create_row_context,
 )
 from exactstream.transform.failures import Failure, FailureKind, describe_decode_error
@@ -97,7 +97,7 @@ class _EvaluatedTask:
             offsets[task.source_indices.item(offset)][task.row_ids.item(offset)] = offset
         return offsets
 
-    def set_result(self, offset: int, result: RowResult) -> None:
+    def set_result(self, offset: int, result: TransformedRow) -> None:
         self.values[offset] = result.value
         if result.failure:
             self.failures[offset] = result.failure
@@ -122,12 +122,12 @@ class RowProcessor:
 
     def __init__(
         self,
-        scheduler: Scheduler,
+        scheduler: PrefetchScheduler,
         pool: TransformPool | None,
         pipeline: PipelineSettings,
         state: JobState,
         recorder: BadRowRecorder,
-        send_event: Callable[[AuditEvent], None],
+        send_event: Callable[[ValidationReport], None],
     ) -> None:
         settings, indexes = pipeline.job, pipeline.indexes
         self._source_names = names = scheduler.sequencer.source_names
@@ -246,26 +246,26 @@ class RowProcessor:
     def release_task(self, task: _EvaluatedTask) -> None:
         self._scheduler.finish_task(task.started.task, self._create_result(task))
 
-    def retry_rows(self, task: _EvaluatedTask, source: str, verdict: FailureVerdict) -> None:
+    def retry_rows(self, task: _EvaluatedTask, source: str, reply: FailureReply) -> None:
         """Transform the rows again that the other worker accepts, and raise unless they succeed."""
         started, offsets = (
             task.started,
             task.list_source_offsets()[self._source_names.index(source)],
         )
-        accepted = [offsets[row_id] for row_id in verdict.accepted_row_ids]
+        accepted = [offsets[row_id] for row_id in reply.accepted_row_ids]
         if not (remaining := [offset for offset in accepted if offset in started.decode_errors]):
             rows = {offset: self._decode_source_row(started.task, offset) for offset in accepted}
             results = self.classifiers[source].retry_accepted_rows(list(rows.values()))
             if not (remaining := [offset for offset, row in rows.items() if row not in results]):
                 for offset, row in rows.items():
-                    self._recorder.record_recovery(verdict, task.failures[offset])
+                    self._recorder.record_recovery(reply, task.failures[offset])
                     task.set_result(offset, results[row])
                 return
         stage, failure = task.get_stage(remaining[0]), task.failures[remaining[0]]
         bad_row = self._create_bad_row(started, stage, failure, remaining[0])
         raise TransformError(
-            f"a row keeps failing on {verdict.reporter_name}, but succeeds on "
-            f"{verdict.verifier_name}, so it is not skipped. Repair or replace the first host, "
+            f"a row keeps failing on {reply.reporter_name}, but succeeds on "
+            f"{reply.verifier_name}, so it is not skipped. Repair or replace the first host, "
             "give all workers the same transform, environment, files and lists_as_numpy, and "
             f"resume. In source {source!r}, {describe_failure(bad_row, failure)}"
         )

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from exactstream.order.buffers import NO_SKIPPED_ROWS, RowBatch, RowResults, SkippedRows
+from exactstream.order.buffers import NO_SKIPPED_ROWS, QueueUpdate, RowBatch, SkippedRows
 from exactstream.order.events import PhaseChange, PlannerEvent, SequencerEvent
 from exactstream.order.item_changes import ItemRecorder
 from exactstream.order.queues import CURSOR
@@ -54,7 +54,7 @@ class TaskResult(NamedTuple):
     skipped: SkippedRows = NO_SKIPPED_ROWS
 
 
-class Scheduler:
+class PrefetchScheduler:
     """Drives a rank's `Sequencer` within one memory budget.
 
     The caller repeats: `advance_rounds`, take `sequencer.builder.steps`, `take_task`, and
@@ -251,7 +251,7 @@ class Scheduler:
     def finish_task(self, task: RowTask, result: TaskResult) -> None:
         """Pass the oldest task's results to the sequencer."""
         queue_ids, counts, row_count = task.queue_ids, task.counts, len(task.row_ids)
-        results = RowResults(
+        results = QueueUpdate(
             queue_ids, counts, task.row_ids, result.values, result.bad_rows, result.skipped
         )
         self.sequencer.buffer.add_rows(results)
@@ -349,7 +349,7 @@ class Scheduler:
     def _take_next_phase_task(self) -> RowTask | None:
         """Return rows of the large sources for the next rounds, while the planner ends the phase.
 
-        A short phase then waits neither for their transform nor for verdicts on their failures.
+        A short phase then waits neither for their transform nor for replies on their failures.
         """
         sequencer, plan, phase = self.sequencer, self._plan, self.sequencer.schedule.phase
         split_count, assembled_slot = sequencer.split_count, sequencer.assembled_slot

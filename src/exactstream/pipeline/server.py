@@ -25,12 +25,12 @@ from exactstream.ipc.rpc import Link, LinkClosedError, copy_error, forward_log_r
 from exactstream.ipc.shared_memory import RecordWriter, SharedMemory
 from exactstream.options import TransformOptions
 from exactstream.order.events import (
-    AuditorEvent,
     PlannerEvent,
     ProbeReport,
     ProbeRequest,
     RangeEvent,
     SequencerEvent,
+    ValidatorEvent,
 )
 from exactstream.order.state import JobState
 from exactstream.pipeline.child_pool import ChildPool
@@ -218,11 +218,11 @@ class _PipelineServer:
     # The messages of every trainer.
 
     def handle_event(self, trainer: _Trainer, event: PlannerEvent) -> None:
-        """Every replica receives all events but the auditor's, so only the first copy counts."""
+        """Every replica receives all events but the validator's, so only the first copy counts."""
         with self._lock:
             if isinstance(event, ProbeRequest):
                 trainer.probe_ids.add(event.request_id)
-            elif not isinstance(event, AuditorEvent):
+            elif not isinstance(event, ValidatorEvent):
                 trainer.event_count += 1
                 if trainer.event_count <= self._event_count:
                     return

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from queue import Empty, SimpleQueue
 from typing import Any, NamedTuple, Protocol
 
-from exactstream.order.events import AuditorEvent, PlannerEvent
+from exactstream.order.events import PlannerEvent, ValidatorEvent
 from exactstream.order.state import BlockRecords, JobState
 from exactstream.order.steps import Step, StepBoundary, compute_release_round
 from exactstream.pipeline.hung_reads import HungReadCheck
@@ -214,7 +214,7 @@ class StepQueue(ABC):
         return min(stop_round, self._taken[2].assembled_round)
 
     def handle_event(self, event: PlannerEvent) -> None:
-        self._event_count += not isinstance(event, AuditorEvent)
+        self._event_count += not isinstance(event, ValidatorEvent)
         self._forward_event(event)
 
     def close(self) -> None:

@@ -17,7 +17,7 @@ from exactstream.checkpoint.skips.skipped_rows import LoggedRun
 from exactstream.errors import ConfigurationError
 from exactstream.index import Index
 from exactstream.options import PrefetchOptions
-from exactstream.order.buffers import RowResults, SkippedRows
+from exactstream.order.buffers import QueueUpdate, SkippedRows
 from exactstream.order.events import PlannerEvent, ProbeRequest, SequencerEvent
 from exactstream.order.layout import LayoutCache
 from exactstream.order.live_weights import WeightChange, WeightQueue
@@ -34,12 +34,12 @@ from exactstream.order.state import (
     JobSettings,
     JobState,
     LiveWeights,
-    RowOutcome,
+    ProbeResult,
     list_required_sources,
 )
 from exactstream.order.steps import Step, StepBoundary
 from exactstream.pipeline.row_processor import RowProcessor
-from exactstream.pipeline.scheduler import POLL_SECONDS, Scheduler
+from exactstream.pipeline.scheduler import POLL_SECONDS, PrefetchScheduler
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.reading.pass_rows import locate_row_ids
 from exactstream.threads import map_requests
@@ -165,14 +165,14 @@ class DecodingJob(SingleRankJob):
         super().__init__(interval, indexes)
         job, start, indexes = self._settings, self._start, self._indexes
         settings = PipelineSettings(job, 0, 1, indexes, 0, PrefetchOptions(), pool is not None)
-        self._scheduler = Scheduler(settings, start, self._send_event)
+        self._scheduler = PrefetchScheduler(settings, start, self._send_event)
         recorder = BadRowRecorder(job, lambda _: None)
         self._processor = RowProcessor(
             self._scheduler, pool, settings, start, recorder, self._send_event
         )
         self.sequencer = self._scheduler.sequencer
 
-    def matches_samples(self, samples: Mapping[str, list[RowOutcome]]) -> bool:
+    def matches_samples(self, samples: Mapping[str, list[ProbeResult]]) -> bool:
         """Return whether the functions give a checkpoint's sample rows their stored outcomes."""
         required_names = list_required_sources(self._settings, self._start)
         for source in self._settings.sources:
@@ -293,7 +293,7 @@ class RowIdJob(SingleRankJob):
             is_bad = np.isin(row_ids, list(self._bad_row_ids.get((name, epoch), ())))
             bad_rows = dict.fromkeys(is_bad.nonzero()[0].tolist(), _LISTED_BAD_ROW)
             values = np.empty(len(row_ids), object)
-            results = RowResults(queue_ids, counts, row_ids, values, bad_rows)
+            results = QueueUpdate(queue_ids, counts, row_ids, values, bad_rows)
             if excluded := self._indexes[name].selection.excluded:
                 offsets = excluded.contains_rows(row_ids).nonzero()[0]
                 results = results._replace(skipped=SkippedRows(offsets))

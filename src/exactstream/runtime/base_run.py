@@ -64,7 +64,7 @@ class BaseRun(ABC):
             if not self.lifecycle.enter_state(RunState.CLOSED):
                 return
             stack.callback(self._exit_hook.cancel)  # Until then, the exit waits for this call.
-            self._announce_closing(active_error)
+            self._notify_closing(active_error)
             try:
                 timeout_seconds = self._choose_checkpoint_timeout(active_error, is_exiting)
                 checkpoint_error = self.saver.wait_for_outcomes(timeout_seconds)
@@ -83,7 +83,7 @@ class BaseRun(ABC):
         """Whether any worker has requested a stop."""
 
     @abstractmethod
-    def _announce_closing(self, active_error: BaseException | None) -> None:
+    def _notify_closing(self, active_error: BaseException | None) -> None:
         """Called before the wait for pending checkpoints."""
 
     @abstractmethod

@@ -186,8 +186,8 @@ class Store(Protocol):
         """Like `write_object`, with the content streamed from a local file.
 
         Each attempt calls `precondition`, which cancels the upload by raising `ObjectChangedError`.
-        On a file system and on S3, a `clean_remnants` that starts after that call makes the attempt
-        fail, unless it has finished.
+        On a file system and on S3, a `clean_unlisted_objects` that starts after that call makes the
+        attempt fail, unless it has finished.
         """
 
     def list_objects(self, prefix: str = "") -> list[ObjectInfo]:

@@ -16,32 +16,32 @@ from exactstream.storage.wait_clock import poll_future
 from exactstream.threads import map_requests
 
 
-class Remnants(NamedTuple):
+class UnlistedObjects(NamedTuple):
     """The URLs of earlier object versions, and the reason for each check that was impossible."""
 
     version_urls: set[str]
     failures: set[str]
 
 
-def clean_remnants(store: Store, prefixes: Collection[str]) -> Remnants:
+def clean_unlisted_objects(store: Store, prefixes: Collection[str]) -> UnlistedObjects:
     """Delete the incomplete uploads of the names that start with one of `prefixes`.
 
     Their earlier versions are only listed, because deleting one overrides the bucket's retention.
     """
-    remnants = Remnants(set(), set())
+    unlisted = UnlistedObjects(set(), set())
     if isinstance(store, PosixStore):
         for directory in {prefix.rpartition("/")[0] for prefix in prefixes}:
             store.delete_objects(store.list_temporary_files(directory))
     elif isinstance(store, RemoteStore) and store.s3_settings:
         with closing(store.s3_settings.create_botocore_client()) as client:
-            _clean_s3_remnants(client, store, sorted(prefixes), remnants)
+            _clean_s3_objects(client, store, sorted(prefixes), unlisted)
     else:
-        remnants.failures.add("they can be listed only on S3")
-    return remnants
+        unlisted.failures.add("they can be listed only on S3")
+    return unlisted
 
 
-def _clean_s3_remnants(
-    client: Any, store: RemoteStore, prefixes: list[str], result: Remnants
+def _clean_s3_objects(
+    client: Any, store: RemoteStore, prefixes: list[str], result: UnlistedObjects
 ) -> None:
     url = store.url
 

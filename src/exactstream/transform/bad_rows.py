@@ -1,13 +1,13 @@
-"""Describes bad rows, logs the first of each cause, and reports them to the auditor."""
+"""Describes bad rows, logs the first of each cause, and reports them to the validator."""
 
 import logging
 import re
 from collections import Counter
 from collections.abc import Callable
 
-from exactstream.order.events import AuditEvent, FailureVerdict, ListedErrorType
+from exactstream.order.events import FailureReply, ListedErrorType, ValidationReport
 from exactstream.order.state import BadRow, JobSettings
-from exactstream.transform.failure_rate import SurgeDetector
+from exactstream.transform.failure_rate import BadRowRateMonitor
 from exactstream.transform.failures import Failure
 
 _MAX_MESSAGE_LENGTH = 500
@@ -34,9 +34,13 @@ def describe_failure(row: BadRow, failure: Failure) -> str:
 class BadRowRecorder:
     """Receives each bad row of a worker, on the prefetch thread."""
 
-    def __init__(self, settings: JobSettings, send_event: Callable[[AuditEvent], None]) -> None:
+    def __init__(
+        self, settings: JobSettings, send_event: Callable[[ValidationReport], None]
+    ) -> None:
         self._send_event = send_event
-        self._detectors = {s.name: SurgeDetector(settings, s.row_count) for s in settings.sources}
+        self._detectors = {
+            s.name: BadRowRateMonitor(settings, s.row_count) for s in settings.sources
+        }
         self._has_warned = False
         self._type_counts: Counter[tuple[str, str, str]] = Counter()
         self._type_examples: dict[tuple[str, str, str], str] = {}
@@ -55,20 +59,20 @@ class BadRowRecorder:
             self._listed_types.add(failure.type_names[0])
             self._send_event(ListedErrorType(failure.type_names[0]))
         detector = self._detectors[row.source]
-        if surge := detector.add_bad_row(row_number, row.epoch, row.row_id, row.source):
-            self._send_event(surge)
+        if event := detector.add_bad_row(row_number, row.epoch, row.row_id, row.source):
+            self._send_event(event)
 
-    def record_recovery(self, verdict: FailureVerdict, failure: Failure) -> None:
+    def record_recovery(self, reply: FailureReply, failure: Failure) -> None:
         """Warn once per cause about a row that is delivered because another worker accepted it."""
         if failure.cause not in self._recovered_causes:
             self._recovered_causes.add(failure.cause)
             logger.warning(
                 "A row failed repeatedly on %s with %s: %r. It succeeded on %s and in a retry, and "
                 "is delivered",
-                verdict.reporter_name,
+                reply.reporter_name,
                 failure.error_type,
                 shorten_message(failure.message),
-                verdict.verifier_name,
+                reply.verifier_name,
             )
 
     def check_bad_fraction(self, row_count: int) -> None:

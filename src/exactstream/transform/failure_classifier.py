@@ -18,7 +18,7 @@ import xxhash
 from exactstream.errors import TooManyBadRowsError, TransformError
 from exactstream.index import Index
 from exactstream.order.shuffle import derive_key
-from exactstream.order.state import JobSettings, RowOutcome
+from exactstream.order.state import JobSettings, ProbeResult
 from exactstream.reading.source_rows import SourceRow, read_rows
 from exactstream.transform.caller import RowContext, RowKeys, TransformResult, TransformTask
 from exactstream.transform.executor import TransformPool
@@ -52,7 +52,7 @@ _SEARCH_WARNING = (
 logger = logging.getLogger(__name__)
 
 
-class RowResult(NamedTuple):
+class TransformedRow(NamedTuple):
     """The transform's result for a good row, or the failure of a bad or filtered one."""
 
     value: Any
@@ -77,7 +77,7 @@ class FailureClassifier:
         settings: JobSettings,
         source_name: str,
         index: Index,
-        saved_sample: Iterable[RowOutcome],
+        saved_sample: Iterable[ProbeResult],
         *,
         checks_images: bool,
         accepted_errors: Collection[str] = (),
@@ -137,7 +137,7 @@ class FailureClassifier:
 
     def classify_failure(
         self, row: SourceRow, failure: Failure, nearby_rows: Iterable[SourceRow] = ()
-    ) -> RowResult:
+    ) -> TransformedRow:
         """Transform `row` again until it succeeds, or fails between successful known-good rows.
 
         `nearby_rows` cost no read. They are tried first if there is no known-good row yet.
@@ -175,7 +175,7 @@ class FailureClassifier:
             for offset in offsets:
                 if failures.get(offset, FILTERED) == FILTERED:
                     self._record_recovery(failure)
-                    return RowResult(values[offset], failures.get(offset))
+                    return TransformedRow(values[offset], failures.get(offset))
             repeats = [failures.pop(offset) for offset in offsets]
             failures = {offset: f for offset, f in failures.items() if f != FILTERED}
             row_failures += repeats
@@ -188,11 +188,11 @@ class FailureClassifier:
                 confirmed_count = 0
         failure = _select_main_failure(row_failures)
         self._attempt_counts.setdefault(failure.cause, 1)
-        return RowResult(None, failure)
+        return TransformedRow(None, failure)
 
-    def retry_accepted_rows(self, rows: Sequence[SourceRow]) -> dict[SourceRow, RowResult]:
+    def retry_accepted_rows(self, rows: Sequence[SourceRow]) -> dict[SourceRow, TransformedRow]:
         """Transform rows that another worker accepts. Return those that succeed in the retries."""
-        results: dict[SourceRow, RowResult] = {}
+        results: dict[SourceRow, TransformedRow] = {}
         for retry_count in range(self.pool.options.retry_count + 1):
             if not (remaining_rows := [row for row in rows if row not in results]):
                 break
@@ -201,7 +201,7 @@ class FailureClassifier:
             values, failures = self.transform_rows(remaining_rows)
             for offset, row in enumerate(remaining_rows):
                 if failures.get(offset, FILTERED) == FILTERED:
-                    results[row] = RowResult(values[offset], failures.get(offset))
+                    results[row] = TransformedRow(values[offset], failures.get(offset))
         return results
 
     def find_good_row(

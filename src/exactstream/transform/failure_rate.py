@@ -8,7 +8,7 @@ import math
 import random
 from collections.abc import Iterator
 
-from exactstream.order.events import BadRowSurge
+from exactstream.order.events import BadRowRateExceeded
 from exactstream.order.state import JobSettings, SourceSettings
 
 RANGE_LENGTH = 64
@@ -29,7 +29,7 @@ def _compute_log_likelihood_ratio(bad_count: float, count: int, fraction: float)
     return sum(part * math.log(part / count / share) for part, share in terms if part)
 
 
-class SurgeDetector:
+class BadRowRateMonitor:
     """A worker's cumulative sum of the bad rows in excess of a source's allowed fraction."""
 
     def __init__(self, settings: JobSettings, row_count: int) -> None:
@@ -43,21 +43,21 @@ class SurgeDetector:
 
     def add_bad_row(
         self, row_number: int, epoch: int, row_id: int, source: str
-    ) -> BadRowSurge | None:
+    ) -> BadRowRateExceeded | None:
         """Record that the worker's `row_number`-th row is bad. Return an event to send, if any."""
         if epoch != self._epoch:
             self._epoch, self._row_ids = epoch, set()
         if len(self._row_ids) <= self._limit < _MAX_DISTINCT_ROW_COUNT:
             self._row_ids.add(row_id)
             if len(self._row_ids) > self._limit:
-                return BadRowSurge(source, epoch, len(self._row_ids))
+                return BadRowRateExceeded(source, epoch, len(self._row_ids))
         row_number = max(row_number, self._last_row_number)  # Decode errors are recorded first.
         allowed_count = self._fraction * (row_number - self._last_row_number)
         self._excess, self._last_row_number = max(0, self._excess - allowed_count) + 1, row_number
         if self._excess < self._threshold:
             return None
         self._threshold *= 2  # A long cluster causes a logarithmic number of events.
-        return BadRowSurge(source, epoch, len(self._row_ids))
+        return BadRowRateExceeded(source, epoch, len(self._row_ids))
 
 
 class RateTest:

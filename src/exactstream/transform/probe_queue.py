@@ -1,4 +1,4 @@
-"""Schedules a worker's answers to the auditor between its work on steps."""
+"""Schedules a worker's answers to the validator between its work on steps."""
 
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future
@@ -11,10 +11,10 @@ from exactstream.errors import format_message, get_error_type_name
 from exactstream.index import Index
 from exactstream.order.events import (
     AcceptedRow,
-    AuditEvent,
     ProbeFailure,
     ProbeReport,
     ProbeRequest,
+    ValidationReport,
 )
 from exactstream.order.packing.token_rows import convert_token_ids
 from exactstream.order.state import JobSettings, JobState, list_plain_sources
@@ -51,7 +51,7 @@ class ProbeQueue:
         classifiers: Mapping[str, FailureClassifier],
         lists_as_numpy: bool,
         submit_read: Callable[[Callable[[], Any]], Future[Any]],
-        send_event: Callable[[AuditEvent], None],
+        send_event: Callable[[ValidationReport], None],
     ) -> None:
         self._indexes = indexes
         self._classifiers = classifiers
@@ -79,7 +79,7 @@ class ProbeQueue:
         others = [probe for probe in self._probes if not probe.request.is_sample]
         for probe in [*others, *islice(samples, _SAMPLE_READ_COUNT * includes_samples)]:
             try:
-                event: AuditEvent | None = self._try_answer(probe)
+                event: ValidationReport | None = self._try_answer(probe)
             except Exception as error:
                 event = ProbeFailure(get_error_type_name(error), format_message(error))
             if event:

@@ -12,12 +12,12 @@ from exactstream.index import Index
 from exactstream.order.events import ProbeReport, ProbeRequest, RowContent
 from exactstream.order.packing.payloads import PayloadTokens
 from exactstream.order.packing.token_fields import TOKEN_FIELD
-from exactstream.order.state import RowOutcome
+from exactstream.order.state import ProbeResult
 from exactstream.reading.source_rows import SourceRow, decode_content, encode_content, read_rows
 from exactstream.transform.caller import TransformResult
 from exactstream.transform.confirmation import is_self_contained, load_failed_rows
 from exactstream.transform.digests import compute_value_digest
-from exactstream.transform.failure_classifier import FailureClassifier, RowResult
+from exactstream.transform.failure_classifier import FailureClassifier, TransformedRow
 from exactstream.transform.failures import FILTERED, Failure, FailureKind, describe_decode_error
 
 _MAX_CANDIDATE_COUNT = 256
@@ -78,12 +78,12 @@ def answer_probe(
     for row in rows:
         value, failure = results[row]
         if failure == FILTERED:
-            outcomes.append(RowOutcome(row.row_id, None, 0, is_filtered=True))
+            outcomes.append(ProbeResult(row.row_id, None, 0, is_filtered=True))
             continue
         digest = compute_digest(value) if request.needs_digests and not failure else 0
         error_type = failure.error_type if failure else None
         token_digest = _compute_token_digest(value) if digest else 0
-        outcomes.append(RowOutcome(row.row_id, error_type, digest, token_digest=token_digest))
+        outcomes.append(ProbeResult(row.row_id, error_type, digest, token_digest=token_digest))
         if failure and not example:
             example = failure.traceback or f"{failure.error_type}: {failure.message}"
     content = RowContent(encode_content(rows) if request.needs_content else b"", lists_as_numpy)
@@ -112,7 +112,7 @@ def verify_failures(
                 failure = classifier.classify_failure(row, failure).failure or FILTERED
             if failure != FILTERED:
                 error_types[row] = failure.error_type
-    outcomes = [RowOutcome(row.row_id, error_types.get(row), 0) for row in rows]
+    outcomes = [ProbeResult(row.row_id, error_types.get(row), 0) for row in rows]
     return ProbeReport(request.request_id, outcomes)
 
 
@@ -171,15 +171,15 @@ def _transform_sample(classifier: FailureClassifier, rows: list[SourceRow]) -> T
 
 def _classify_rows(
     rows: list[SourceRow], classifier: FailureClassifier | None, *, is_sample: bool = False
-) -> dict[SourceRow, RowResult]:
+) -> dict[SourceRow, TransformedRow]:
     results = {
-        row: RowResult(None, describe_decode_error(row.decode_error))
+        row: TransformedRow(None, describe_decode_error(row.decode_error))
         for row in rows
         if row.decode_error
     }
     rows = [row for row in rows if not row.decode_error]
     if classifier is None:
-        return results | {row: RowResult(row.copy_row()) for row in rows}
+        return results | {row: TransformedRow(row.copy_row()) for row in rows}
     transform = partial(_transform_sample, classifier) if is_sample else classifier.transform_rows
     values, failures = transform(rows)
     rows = rows[: len(values)]
@@ -187,7 +187,7 @@ def _classify_rows(
     good_rows = [row for offset, row in enumerate(rows) if offset not in failures]
     for offset, row in enumerate(rows):
         if failures.get(offset, FILTERED) == FILTERED:
-            results[row] = RowResult(values[offset], failures.get(offset))
+            results[row] = TransformedRow(values[offset], failures.get(offset))
         elif failures[offset].kind is FailureKind.BAD_ROW or failure_count > len(good_rows):
             results[row] = classifier.classify_failure(row, failures[offset], good_rows or rows)
     return results

@@ -61,7 +61,7 @@ class Campaign:
 
 
 def get_row_id(row):
-    """The loader's verdict is not trusted: the model counts the ID inside the row."""
+    """The loader's report is not trusted: the model counts the ID inside the row."""
     if row["id"] % 211 == 7:
         raise ValueError("the transform rejects this row")
     return row["id"]

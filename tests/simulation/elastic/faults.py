@@ -29,8 +29,11 @@ _COMMON_FAULTS = ("crash", "join", "abort_step", "rewind", "rollback", *_OPERATI
 _RARE_STATES = {
     *(f"storage: write {name}" for name in ("bad-rows", "manifests", "step-log")),
     *(f"storage: write {name} record" for name in ("start", "commit", "expiry", "rollback")),
-    *(f"coordinator: receive {name}" for name in ("PhaseSummary", "HoldingUpdate", "PlanRequest")),
-    *(f"worker: receive {name}" for name in ("PhaseEnd", "Limit", "ReceiptRequest")),
+    *(
+        f"coordinator: receive {name}"
+        for name in ("PhaseSummary", "OwnershipUpdate", "PlanRequest")
+    ),
+    *(f"worker: receive {name}" for name in ("PhaseEnd", "Limit", "AckRequest")),
     "coordinator: lose link",
 }
 # Most other states are frequent only at a start.
@@ -106,7 +109,7 @@ class ElasticFaultInjector(FaultInjector):
                     process.pause(seconds)
                 if (
                     fault == "stale_member" and worker in workers
-                ):  # It returns alone, with its old model and holdings.
+                ):  # It returns alone, with its old model and ownerships.
                     rival_seconds = simulation.draw_duration()
                     worker.call_later(0, launch.form_rival_group, neighbors, rival_seconds)
                     lasting_seconds += rival_seconds

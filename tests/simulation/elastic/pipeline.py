@@ -5,7 +5,7 @@ from exactstream.elastic.member.owned_steps import describe_owned_step
 from exactstream.elastic.messages import OwnerFailure
 from exactstream.errors import TransformError
 from exactstream.order.events import ProbeReport, ProbeRequest, TransformNotice
-from exactstream.order.state import RowOutcome
+from exactstream.order.state import ProbeResult
 from exactstream.pipeline.settings import create_owner_settings
 from tests.simulation.monitor import check_condition
 from tests.simulation.pipeline import SimulatedPipeline
@@ -61,7 +61,7 @@ class OwnerPipeline(SimulatedPipeline):
             return self._add_output(create_probe_report(request, lengths))
         row_ids = [i for i in request.row_ids or _SAMPLE_ROW_IDS if lengths[i] is not EXCLUDED]
         outcomes = [
-            RowOutcome(i, "ValueError" if lengths[i] is None else None, 0, lengths[i] is FILTERED)
+            ProbeResult(i, "ValueError" if lengths[i] is None else None, 0, lengths[i] is FILTERED)
             for i in row_ids
         ]
         return self._add_output(ProbeReport(request.request_id, outcomes))

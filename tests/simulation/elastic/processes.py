@@ -17,7 +17,7 @@ from exactstream.elastic.messages import (
     GroupEvent,
     GroupRequest,
     Hello,
-    OwnerOrder,
+    OwnerCommand,
     OwnerReport,
     Ping,
     Pong,
@@ -40,7 +40,7 @@ def record_message(process, role, message):
     if process.simulation.is_verbose and not isinstance(message, Ping | Pong):
         process.simulation.record_event(process, f"    {message!r:.700}")
     parts = message.messages if isinstance(message, OwnerReport) else [message]
-    if isinstance(message, GroupRequest | GroupEvent | OwnerOrder):
+    if isinstance(message, GroupRequest | GroupEvent | OwnerCommand):
         parts = [message.message]
     for part in () if isinstance(message, Ping | Pong) else parts:
         process.simulation.faults.enter_state(f"{role}: receive {type(part).__name__}", process)
@@ -195,7 +195,7 @@ class WorkerProcess(MachineProcess):
     def start_hosting(self):
         if not self.hosted:
             self.hosted = hosted = CoordinatorProcess(self)
-            self.call_later(0, self._announce_hosted, hosted)
+            self.call_later(0, self._publish_hosted, hosted)
 
     def publish_hosted(self, group_id):
         entry, simulation = (self.hosted.address, group_id), self.simulation
@@ -207,7 +207,7 @@ class WorkerProcess(MachineProcess):
             self.hosted = None
             hosted.crash()
 
-    def _announce_hosted(self, hosted):
+    def _publish_hosted(self, hosted):
         if self.hosted is hosted:
             self.session.set_hosted(hosted.address, self.get_time())
 

@@ -27,8 +27,8 @@ _SETTLING_SECONDS = 0.25  # A dead process's requests still arrive.
 # Small values make a short job release, reload and rebalance as a long one does.
 _CONSTANTS = {
     "exactstream.elastic.coordinator.log_replica._KEPT_ITEM_COUNT": [0, 10],
-    "exactstream.elastic.coordinator.dealer._REBALANCE_SECONDS": [0.1],
-    "exactstream.elastic.coordinator.dealer._SAMPLE_SECONDS": [0.02],
+    "exactstream.elastic.coordinator.assigner._REBALANCE_SECONDS": [0.1],
+    "exactstream.elastic.coordinator.assigner._SAMPLE_SECONDS": [0.02],
     "exactstream.elastic.coordinator.capacities._MIN_DELAY_SECONDS": [0.02],
     "exactstream.elastic.coordinator.capacities._SPEED_SECONDS": [0.02],
     "exactstream.elastic.coordinator.production._SEGMENT_SECONDS": [0],

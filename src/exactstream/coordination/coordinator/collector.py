@@ -7,8 +7,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from exactstream.checkpoint.bad_rows import BadRowChunk
-from exactstream.coordination.coordinator.audited_planner import AuditedPlanner
 from exactstream.coordination.coordinator.quorum import CheckpointQuorum, PendingCheckpoint
+from exactstream.coordination.coordinator.validating_planner import ValidatingPlanner
 from exactstream.coordination.messages import (
     CheckpointKey,
     CheckpointOutcome,
@@ -37,7 +37,7 @@ class CheckpointCollector(CheckpointQuorum):
     def __init__(
         self,
         settings: RunSettings,
-        planner: AuditedPlanner,
+        planner: ValidatingPlanner,
         timeout_seconds: float,
         send_outcome: Callable[[int, CheckpointOutcome], None],
     ) -> None:
@@ -65,7 +65,7 @@ class CheckpointCollector(CheckpointQuorum):
             phase_index = self._planner.find_phase_index(reports[0].slot, reports[0].phase_index)
             if phase_index is None:
                 return
-            if self._audit_checkpoint(key, phase_index):
+            if self._validate_checkpoint(key, phase_index):
                 del self._pending[key]
                 yield self._merge_reports(reports, phase_index)
             elif key in self._pending:
@@ -80,12 +80,12 @@ class CheckpointCollector(CheckpointQuorum):
 
     def _list_missing_workers(self, pending: PendingCheckpoint) -> list[int]:
         missing, planner = super()._list_missing_workers(pending), self._planner
-        return missing or planner.auditor.list_awaited_workers() or planner.list_awaited_workers()
+        return missing or planner.validator.list_awaited_workers() or planner.list_awaited_workers()
 
-    def _audit_checkpoint(self, key: CheckpointKey, phase_index: int) -> bool:
+    def _validate_checkpoint(self, key: CheckpointKey, phase_index: int) -> bool:
         """Return whether the transform's checks allow the commit. Raise if they never will."""
-        pending, auditor = self._pending[key], self._planner.auditor
-        if not pending.are_reports_checked:  # Until the audit ends, every message causes a call.
+        pending, validator = self._pending[key], self._planner.validator
+        if not pending.are_reports_checked:  # Until the checks end, every message causes a call.
             pending.are_reports_checked = True
             if self._refuse_deviating(key):
                 return False
@@ -93,11 +93,11 @@ class CheckpointCollector(CheckpointQuorum):
             for index, source in enumerate(self._planner.release_phases(phase_index).phase.sources):
                 name, epoch = source.settings.name, source.epoch
                 position_count = sum(sum(pending.reports[r].cursors[index].cursors) for r in ranks)
-                auditor.check_checkpoint(name, epoch, position_count, counts[name, epoch])
-        if auditor.is_idle:
+                validator.check_checkpoint(name, epoch, position_count, counts[name, epoch])
+        if validator.is_idle:
             return True
         if self._closed_workers and (
-            closed := self._closed_workers.intersection(auditor.list_awaited_workers())
+            closed := self._closed_workers.intersection(validator.list_awaited_workers())
         ):
             names = self._settings.describe_workers(closed)
             self._refuse_checkpoint(key, f"{names} closed before its transform was checked")
@@ -128,7 +128,7 @@ class CheckpointCollector(CheckpointQuorum):
 
 
 def merge_state(
-    planner: AuditedPlanner, phase_index: int, reports: Sequence[CursorReport]
+    planner: ValidatingPlanner, phase_index: int, reports: Sequence[CursorReport]
 ) -> JobState:
     """Return the state that `reports` of all ranks describe, with `bad_row_counts` of 0."""
     start, (phase, split_tables, token_ranges) = planner.start, planner.get_phase(phase_index)
@@ -151,14 +151,14 @@ def merge_state(
         split_tables,
         [_merge_cursors(cursors, start.split_count) for cursors in source_cursors],
         [0] * len(phase.sources),
-        planner.auditor.samples,
+        planner.validator.samples,
         token_ranges,
         filtered_row_counts=dict(filtered_counts),
         resume_blocks=resume_blocks,
         omitted_steps=start.omitted_steps,
         has_ended=not compute_shares(phase.sources),
         sequence_checksum=sequence_checksum,
-        listed_error_types=tuple(sorted(planner.auditor.listed_error_types)),
+        listed_error_types=tuple(sorted(planner.validator.listed_error_types)),
     )
 
 

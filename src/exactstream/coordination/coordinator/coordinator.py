@@ -16,7 +16,6 @@ from exactstream.coordination.channel import (
     get_idle_timeout_seconds,
     get_overdue_seconds,
 )
-from exactstream.coordination.coordinator.audited_planner import AuditedPlanner
 from exactstream.coordination.coordinator.build_alignment import align_builds
 from exactstream.coordination.coordinator.collector import CheckpointCollector
 from exactstream.coordination.coordinator.liveness import LivenessCheck, LocationCheck
@@ -30,8 +29,9 @@ from exactstream.coordination.coordinator.run_status import create_run_status
 from exactstream.coordination.coordinator.stalls import StallCollector
 from exactstream.coordination.coordinator.step_log_writer import StepLogWriter
 from exactstream.coordination.coordinator.timeline import TimelineRecorder
+from exactstream.coordination.coordinator.validating_planner import ValidatingPlanner
 from exactstream.coordination.coordinator.weight_changer import WeightChanger, create_weight_queue
-from exactstream.coordination.coordinator.worker_exits import Departures
+from exactstream.coordination.coordinator.worker_exits import WorkerExitTracker
 from exactstream.coordination.location_markers import LocationMarkers
 from exactstream.coordination.messages import (
     PROTOCOL_VERSION,
@@ -55,7 +55,7 @@ from exactstream.coordination.messages import (
     ReplayReport,
     RestartVote,
     RunSettings,
-    SampleReceipt,
+    SampleAck,
     SessionEnd,
     SettingsRequest,
     Shutdown,
@@ -126,12 +126,12 @@ class Coordinator:
             )
             self._writer = LogWriter(run_log, submit_task, submit_maintenance, self.abort_run)
             self._liveness_check = LivenessCheck(self.membership, self._writer.check_fence)
-        self._planner: AuditedPlanner | None = None
+        self._planner: ValidatingPlanner | None = None
         self._collector: CheckpointCollector | None = None
         self._log_waits: LogWaits | None = None
         self._weight_changer: WeightChanger | None = None
         self._time = 0.0  # The last `now`.
-        self._departures: Departures | None = None
+        self._exit_tracker: WorkerExitTracker | None = None
         self._exchange: ExchangePlanner | None = None
         self._replay_collector: ReplayCollector | None = None
         self._reassigned_workers: set[int] = set()  # Their events are still for an earlier planner.
@@ -208,7 +208,7 @@ class Coordinator:
     def check_timers(self, now: float) -> None:
         self.membership.remove_idle_connections(now, get_idle_timeout_seconds(self._timeouts))
         self._awaited, self._time = None, now
-        if self.error or self._is_shut_down or not (self._collector and self._departures):
+        if self.error or self._is_shut_down or not (self._collector and self._exit_tracker):
             return
         self._collector.check_timeouts(now, lambda w: self.membership.members[w].receive_time)
         if timeout_error := self._stop_collector.find_timeout(now):
@@ -216,13 +216,13 @@ class Coordinator:
         if refusal := self._restart_collector.find_refusal(now):
             self.abort_run(refusal)
         self.remove_exited_workers(now, is_urgent=False)
-        self._departures.check_confirmation()
-        self._departures.check_exchange()
+        self._exit_tracker.check_confirmation()
+        self._exit_tracker.check_exchange()
         self._change_weights()
         self._advance_run()
         self._advance_step_log(is_timer=True)
         if self._planner:
-            self._planner.auditor.router.check_timers(now)
+            self._planner.validator.router.check_timers(now)
             overdue_seconds = get_overdue_seconds(self._timeouts)
             self._stall_collector.update_stall(self._list_awaited_workers, now, overdue_seconds)
             self._timeline.add_stall(self._stall_collector.stall, now)
@@ -239,14 +239,14 @@ class Coordinator:
                 self.reject_connection(member.channel.connection, "a newer launch is starting", now)
 
     def remove_exited_workers(self, now: float, *, is_urgent: bool) -> None:
-        if not self._departures or self._is_shut_down:
+        if not self._exit_tracker or self._is_shut_down:
             return
         if is_urgent:
             members = self.membership.take_hung_up_members(now - _URGENT_EXIT_SECONDS)
         else:
             members = self.membership.take_overdue_members(now)
         if members:
-            self._departures.remove_exited_workers(members)
+            self._exit_tracker.remove_exited_workers(members)
             self._advance_run()
 
     def shut_down_run(self) -> None:
@@ -343,10 +343,10 @@ class Coordinator:
             return Liveness.ENDED
         if self._writer is None:
             return Liveness.ENDED if self.membership.is_complete else Liveness.STARTING
-        if self._departures is None:
+        if self._exit_tracker is None:
             return Liveness.STARTING
         hangup_time = next(iter(self.membership.hangup_times.values()), now)
-        if self._departures.leave_count or now - hangup_time > _URGENT_EXIT_SECONDS:
+        if self._exit_tracker.leave_count or now - hangup_time > _URGENT_EXIT_SECONDS:
             return Liveness.UNCONFIRMED if self._is_committing else Liveness.ENDED
         return self._liveness_check.get_state(now)
 
@@ -366,8 +366,8 @@ class Coordinator:
             if message.error:
                 raise message.error.to_error()
             raise CoordinationError(f"{name} closed during the replay of skip_steps")
-        elif isinstance(message, Leave) and self._departures and not member.leave:
-            self._departures.add_leave(member, message)
+        elif isinstance(message, Leave) and self._exit_tracker and not member.leave:
+            self._exit_tracker.add_leave(member, message)
             if self._log_waits and member.worker == 0:
                 self._log_waits.writer.is_closing = True
             if message.error and message.error.type_name == TooManyBadRowsError.__name__:
@@ -473,7 +473,7 @@ class Coordinator:
     def _start_planner(self, point: ResumePoint) -> None:
         settings, send_message = self._settings, self.membership.send_message
         job = (point.replay.settings if point.replay else None) or settings.job
-        self._planner = AuditedPlanner(
+        self._planner = ValidatingPlanner(
             job,
             point.state,
             settings.world_size,
@@ -495,7 +495,7 @@ class Coordinator:
         )
         for worker in self.membership.members:
             self._exchange.add_worker(worker)
-        self._departures = Departures(
+        self._exit_tracker = WorkerExitTracker(
             settings,
             self.membership,
             self._planner,
@@ -547,7 +547,7 @@ class Coordinator:
                 self.abort_run(error)
 
     def _advance_replay(self, collector: ReplayCollector, run_log: RunLog) -> None:
-        if self._departures and self._departures.leave_count:
+        if self._exit_tracker and self._exit_tracker.leave_count:
             exited = (m.worker for m in self.membership.members.values() if m.has_exited)
             names = self._settings.describe_workers(exited)
             self.abort_run(CoordinationError(f"{names} exited during the replay of skip_steps"))
@@ -579,18 +579,18 @@ class Coordinator:
     def _store_samples(self) -> None:
         """A skip of this run's steps needs them, even if the run is killed after its first step."""
         if (names := self._unsampled_names) and self._writer and self._planner:
-            auditor = self._planner.auditor
-            if auditor.sampled_names.issuperset(names):
-                samples = {name: auditor.samples[name] for name in names}
-                self._writer.write_samples(samples, self._send_sample_receipts)
+            validator = self._planner.validator
+            if validator.sampled_names.issuperset(names):
+                samples = {name: validator.samples[name] for name in names}
+                self._writer.write_samples(samples, self._send_sample_acks)
 
-    def _send_sample_receipts(self) -> None:
+    def _send_sample_acks(self) -> None:
         for worker in self.membership.members:
-            self.membership.send_message(worker, SampleReceipt())
+            self.membership.send_message(worker, SampleAck())
 
     def _advance_run(self) -> None:
         """Commit the checkpoints and release the workers that no longer wait for anything."""
-        if self.error or not (self._planner and self._collector and self._departures):
+        if self.error or not (self._planner and self._collector and self._exit_tracker):
             return
         if self._replay_collector and self._run_log:
             self._advance_replay(self._replay_collector, self._run_log)
@@ -600,4 +600,4 @@ class Coordinator:
             self._advance_step_log()
         else:
             self._planner.release_phases(self._planner.phase_index)
-        self._departures.release_workers()
+        self._exit_tracker.release_workers()

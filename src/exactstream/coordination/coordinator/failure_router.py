@@ -8,14 +8,14 @@ from itertools import chain
 from msgspec.structs import replace
 
 from exactstream.order.events import (
-    AuditorEvent,
     FailureNotice,
+    FailureReply,
     FailureReport,
-    FailureVerdict,
     ProbeReport,
     ProbeRequest,
     RangeEvent,
     RangeResponse,
+    ValidatorEvent,
 )
 
 # A verifier can be paused, dead or busy with a slow row. The delay doubles with each further one.
@@ -54,7 +54,7 @@ class FailureRouter:
         get_host_name: Callable[[int], str],
         describe_worker: Callable[[int], str],
         request_ids: Iterator[int],
-        send_event: Callable[[int, AuditorEvent], None],
+        send_event: Callable[[int, ValidatorEvent], None],
     ) -> None:
         self._get_rank = get_rank
         self._get_host_name = get_host_name
@@ -96,7 +96,7 @@ class FailureRouter:
             self._add_verifier(key)
 
     def add_answer(self, answer: ProbeReport) -> None:
-        """Send the verdict, unless another verifier has answered or replaced this one."""
+        """Send the reply, unless another verifier has answered or replaced this one."""
         if (key := self._request_keys.get(answer.request_id)) is None:
             return
         pending = self._take_report(key)
@@ -105,7 +105,7 @@ class FailureRouter:
         for reporter in pending.reporters:
             workers = (reporter, pending.verifiers[answer.request_id]) if row_ids else ()
             names = map(self._describe_worker, workers)
-            self._send_event(reporter, FailureVerdict(pending.report.report_id, row_ids, *names))
+            self._send_event(reporter, FailureReply(pending.report.report_id, row_ids, *names))
         if pending.report.is_recurring and failed_ids and self._notice_count < _MAX_NOTICE_COUNT:
             self._notice_count += 1
             notice = FailureNotice(pending.report.source, sorted(failed_ids))
@@ -129,7 +129,7 @@ class FailureRouter:
                 self._add_verifier(key)
 
     def resolve_awaited_workers(self, workers: list[int]) -> list[int]:
-        """Replace those of `workers` that wait for a verdict by the workers that could give it."""
+        """Replace those of `workers` that wait for a reply by the workers that could give it."""
         awaited, verifiers, reporters = set(workers), set[int](), set[int]()
         for pending in self._reports.values():
             if not awaited.isdisjoint(pending.reporters):

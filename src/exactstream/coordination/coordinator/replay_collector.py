@@ -1,9 +1,9 @@
 """Gathers the workers' reports for one `ReplayTask`."""
 
 from exactstream.checkpoint.skips.replay import ReplayResult
-from exactstream.coordination.coordinator.audited_planner import AuditedPlanner
 from exactstream.coordination.coordinator.collector import merge_state
 from exactstream.coordination.coordinator.quorum import list_deviating_workers
+from exactstream.coordination.coordinator.validating_planner import ValidatingPlanner
 from exactstream.coordination.messages import ReplayReport, RunSettings
 from exactstream.errors import TransformError
 from exactstream.order.state import NONDETERMINISM_MESSAGE
@@ -16,7 +16,7 @@ class ReplayCollector:
         reports: By worker. The coordinator adds them.
     """
 
-    def __init__(self, settings: RunSettings, planner: AuditedPlanner) -> None:
+    def __init__(self, settings: RunSettings, planner: ValidatingPlanner) -> None:
         self.reports: dict[int, ReplayReport] = {}
         self._settings = settings
         self._planner = planner
@@ -25,7 +25,7 @@ class ReplayCollector:
     def take_result(self) -> ReplayResult | None:
         """Return the result once, when its rounds are final and the transform has been checked."""
         planner, world_size = self._planner, self._settings.world_size
-        is_complete = len(self.reports) == self._settings.worker_count and planner.auditor.is_idle
+        is_complete = len(self.reports) == self._settings.worker_count and planner.validator.is_idle
         if self._is_taken or not is_complete:
             return None
         first = self.reports[0].cursors

@@ -15,8 +15,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from exactstream.checkpoint.step_log.lineage_store import LineageStore
-from exactstream.coordination.coordinator.audited_planner import AuditedPlanner
 from exactstream.coordination.coordinator.log_writer import SubmitTask
+from exactstream.coordination.coordinator.validating_planner import ValidatingPlanner
 from exactstream.errors import StorageError, TransformError
 from exactstream.order.events import SlotReport
 from exactstream.order.state import CHANGED_TRANSFORM_REMEDY
@@ -43,7 +43,7 @@ class StepLogWriter:
 
     def __init__(
         self,
-        planner: AuditedPlanner,
+        planner: ValidatingPlanner,
         world_size: int,
         submit_task: SubmitTask,
         handle_result: Callable[[], None],
@@ -113,7 +113,7 @@ class StepLogWriter:
             if awaited_count is not None or self._reported_counts.min():
                 self._start_task(self.lineage.find_launch_log, self._open_log)
             return
-        if not self._planner.auditor.is_idle:  # A worker may yet fail the samples.
+        if not self._planner.validator.is_idle:  # A worker may yet fail the samples.
             return
         stop_item = self._first_item + int(self._reported_counts.min())
         self._check_items(log, self._builder, min(stop_item, log.head_item))

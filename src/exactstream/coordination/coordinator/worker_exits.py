@@ -2,22 +2,22 @@
 
 import heapq
 
-from exactstream.coordination.coordinator.audited_planner import AuditedPlanner
 from exactstream.coordination.coordinator.collector import CheckpointCollector
 from exactstream.coordination.coordinator.membership import Member, Membership
+from exactstream.coordination.coordinator.validating_planner import ValidatingPlanner
 from exactstream.coordination.messages import ConfirmationEnd, Leave, Release, RunSettings
 from exactstream.coordination.stopping import StopCollector
 from exactstream.exchange.planner import ExchangePlanner
 
 
-class Departures:
+class WorkerExitTracker:
     """Makes sure that no worker waits for one that has left."""
 
     def __init__(
         self,
         settings: RunSettings,
         membership: Membership,
-        planner: AuditedPlanner,
+        planner: ValidatingPlanner,
         collector: CheckpointCollector,
         stop_collector: StopCollector,
         exchange: ExchangePlanner,
@@ -41,12 +41,12 @@ class Departures:
         self._collector.close_worker(member.worker)
         self._stop_collector.close_worker(member.worker)
         if leave.error:  # It does not wait for its `Release`.
-            self._planner.auditor.router.remove_worker(member.worker)
+            self._planner.validator.router.remove_worker(member.worker)
 
     def remove_exited_workers(self, members: list[Member]) -> None:
         for member in members:
             member.is_released = True
-            self._planner.auditor.router.remove_worker(member.worker)
+            self._planner.validator.router.remove_worker(member.worker)
             if not member.leave:
                 member.has_exited = True
                 self.add_leave(member, Leave(0))
@@ -60,7 +60,7 @@ class Departures:
             _, worker = heapq.heappop(self._serving)
             self._membership.send_message(worker, Release())
             self._membership.members[worker].is_released = True
-            self._planner.auditor.router.remove_worker(worker)
+            self._planner.validator.router.remove_worker(worker)
 
     def check_confirmation(self) -> None:
         """Tell the others once the next confirmation needs a worker that has left."""
@@ -68,7 +68,7 @@ class Departures:
             members = self._membership.members
             awaited = (members[w] for w in self._planner.list_awaited_workers() if w in members)
             if departed := [member for member in awaited if member.is_released]:
-                self._confirmation_end = self._describe_departure(departed)
+                self._confirmation_end = self._describe_exit(departed)
                 for worker in members:
                     self._membership.send_message(worker, ConfirmationEnd(self._confirmation_end))
         if self._confirmation_end:
@@ -80,10 +80,10 @@ class Departures:
             members = self._membership.members
             self._exchange.end_waits(
                 {worker for worker, member in members.items() if member.is_released},
-                lambda workers: self._describe_departure([members[w] for w in workers]),
+                lambda workers: self._describe_exit([members[w] for w in workers]),
             )
 
-    def _describe_departure(self, members: list[Member]) -> str:
+    def _describe_exit(self, members: list[Member]) -> str:
         if exited := [m.worker for m in members if m.has_exited and not m.has_finished]:
             return f"{self._settings.describe_workers(exited)} exited without closing the loader"
         if failed := [member.worker for member in members if member.has_exited]:

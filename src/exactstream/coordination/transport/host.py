@@ -1,4 +1,4 @@
-"""What rank 0 does besides being a worker: it listens, announces and runs the coordinator."""
+"""What rank 0 does besides being a worker: it listens, publishes and runs the coordinator."""
 
 import asyncio
 import logging
@@ -9,12 +9,12 @@ from functools import partial
 from exactstream.checkpoint.run_log import RunLog
 from exactstream.coordination.messages import RunSettings
 from exactstream.coordination.transport.address import Address, open_listening_socket
-from exactstream.coordination.transport.announcer import Announcer
 from exactstream.coordination.transport.coordinator_process import CoordinatorProcess
 from exactstream.coordination.transport.event_loop import SupervisedLoop
 from exactstream.coordination.transport.framing import CloseHandler, FrameHandler, LocalConnection
 from exactstream.coordination.transport.relay_process import choose_relay_count
 from exactstream.coordination.transport.rendezvous import Rendezvous
+from exactstream.coordination.transport.run_publisher import RunAddressPublisher
 from exactstream.coordination.transport.server import CoordinatorServer
 from exactstream.errors import (
     ConfigurationError,
@@ -70,13 +70,13 @@ class CoordinatorHost:
             host = "127.0.0.1" if host in ("0.0.0.0", "::") else host
             self.process_address = Address((host,), port, self.token, 0)
         self.server = process or create_server(run_log, loop.clock)
-        self._announcer = Announcer(
+        self._publisher = RunAddressPublisher(
             rendezvous,
             options.timeouts,
             partial(loop.call_soon, self.server.set_start_blocker),
             partial(loop.call_soon, self.server.disconnect_waiting_workers),
         )
-        loop.watch_future(self._announcer.start_announcing(port or None, self.token))
+        loop.watch_future(self._publisher.start_publishing(port or None, self.token))
         if listening_socket:
             task = loop.start_task(self.server.accept_workers(listening_socket))
             task.add_done_callback(lambda _: listening_socket.close())
@@ -91,7 +91,7 @@ class CoordinatorHost:
         return connection
 
     def handle_start(self) -> None:
-        self._announcer.handle_start()
+        self._publisher.handle_start()
 
     async def end_run(
         self, error: BaseException | None, release_seconds: float, late_worker_seconds: float
@@ -104,7 +104,7 @@ class CoordinatorHost:
         try:
             return await self.server.end_run(release_seconds, late_worker_seconds)
         finally:
-            withdrawal = asyncio.wrap_future(self._announcer.withdraw_address())
+            withdrawal = asyncio.wrap_future(self._publisher.withdraw_address())
             await asyncio.wait([withdrawal], timeout=_WITHDRAWAL_SECONDS)
 
 

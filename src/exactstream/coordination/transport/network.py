@@ -123,9 +123,9 @@ class NetworkThread:
     def open_exchange_socket(self) -> tuple[socket.socket, tuple[str, int]]:
         return open_exchange_socket(self._connector.local_host if self._worker else None)
 
-    def announce_closing(self, *, is_failing: bool) -> None:
+    def notify_closing(self, *, is_failing: bool) -> None:
         """Stop waiting for peers that have exited. With `is_failing`, a hangup proves that."""
-        self.call_soon(self._announce_closing, is_failing)
+        self.call_soon(self._notify_closing, is_failing)
 
     def close(
         self, leave: Leave, error: BaseException | None, release_seconds: float | None = None
@@ -224,7 +224,7 @@ class NetworkThread:
             write = asyncio.wrap_future(start_writing_failure(rendezvous, record))
             await asyncio.wait([write], timeout=_TEARDOWN_SECONDS)
 
-    def _announce_closing(self, is_failing: bool) -> None:
+    def _notify_closing(self, is_failing: bool) -> None:
         self.session.is_closing, self.session.is_failing = True, is_failing
         for delay_seconds in _CLOSING_HEARTBEAT_DELAYS_SECONDS if is_failing else ():
             asyncio.get_running_loop().call_later(delay_seconds, self.session.send_heartbeat)

@@ -42,7 +42,7 @@ from exactstream.coordination.messages import (
     RestartDecision,
     RestartVote,
     RunSettings,
-    SampleReceipt,
+    SampleAck,
     SessionEnd,
     SettingsRequest,
     Shutdown,
@@ -134,7 +134,7 @@ class WorkerSession:
         self.channel = WorkerChannel(timeouts, now)
         self.stop_participant = StopParticipant()
         self.log_tracker = LogTracker()
-        self.delivery_event = threading.Event()  # Set once the first step needs no `SampleReceipt`.
+        self.delivery_event = threading.Event()  # Set once the first step needs no `SampleAck`.
         self.restart_event = threading.Event()  # Set once no `RestartDecision` is outstanding.
         self.restart_refusal: Exception | None = None
         self.is_started = False
@@ -349,7 +349,7 @@ class WorkerSession:
             self._handle_reassignment(message)
         elif isinstance(message, LogProgress):
             self.log_tracker.set_progress(message)
-        elif isinstance(message, SampleReceipt):
+        elif isinstance(message, SampleAck):
             self.delivery_event.set()
         elif isinstance(message, HeartbeatReply):
             self._awaited, self.stall = message.awaited, message.stall

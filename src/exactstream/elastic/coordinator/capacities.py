@@ -47,7 +47,7 @@ class _Mark:
     speed: float = 0.0  # Of the previous measurement.
 
 
-class Capacities:
+class CapacityEstimator:
     """A worker is slow if the plans keep waiting for it, and most others have been much faster."""
 
     def __init__(self) -> None:

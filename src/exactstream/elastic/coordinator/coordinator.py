@@ -13,7 +13,7 @@ from exactstream.elastic.links import Link
 from exactstream.elastic.member.links import FALLBACK_PRIORITY
 from exactstream.elastic.messages import (
     CoordinatorAddress,
-    Coordinators,
+    CoordinatorList,
     GroupJoin,
     Hello,
     HostRequest,
@@ -54,7 +54,7 @@ class GroupCoordinator:
         self._joins = JoinTable(settings.replica_count)
         self._relays = RelayTable(self._workers_by_id)
         self._hosted: dict[Worker, CoordinatorAddress] = {}
-        self._announced = Coordinators([address])
+        self._coordinator_list = CoordinatorList([address])
         self._needs_leader_check = False
         self._server_check_time = 0.0
         self.leadership = Leadership(
@@ -126,9 +126,9 @@ class GroupCoordinator:
                 worker.link.close()
                 self.remove_link(worker.link, now)
         addresses = sorted({self._address, *self._hosted.values()})
-        if addresses != self._announced.addresses:
-            self._announced = Coordinators(addresses)
-            broadcast_message(self._workers.values(), self._announced)
+        if addresses != self._coordinator_list.addresses:
+            self._coordinator_list = CoordinatorList(addresses)
+            broadcast_message(self._workers.values(), self._coordinator_list)
         if self._needs_leader_check and self._joins.complete_groups:
             self._needs_leader_check = False
             self._lead_complete_groups()
@@ -146,7 +146,7 @@ class GroupCoordinator:
                 previous.link.close()
                 self.remove_link(previous.link, now)
             self._workers[link] = self._workers_by_id[hello.worker_id] = Worker(link, hello, now)
-            link.send_message(self._announced)
+            link.send_message(self._coordinator_list)
         worker = self._workers[link]
         was_departing, worker.hello = worker.hello.is_departing, hello
         if hello.settings_digest == self._settings_digest:

@@ -21,21 +21,21 @@ from exactstream.coordination.stopping import StopCollector
 from exactstream.elastic.checkpoints import DISCONNECT_REASON, END_REASON, GroupCheckpoints
 from exactstream.elastic.coordinator.plan_stream import PlanStream
 from exactstream.elastic.coordinator.plans import StepPlanner
-from exactstream.elastic.coordinator.production import Production
+from exactstream.elastic.coordinator.production import LogProducer
 from exactstream.elastic.coordinator.stalls import GroupStalls
 from exactstream.elastic.coordinator.steps import StepCutter
 from exactstream.elastic.coordinator.workers import Worker, broadcast_message
 from exactstream.elastic.messages import (
+    AckRequest,
     Consumption,
-    Dismissal,
     GroupEnd,
     GroupEvent,
     GroupJoin,
-    PlanReceipt,
+    LeaveAck,
+    PlanAck,
     PlanRequest,
     Pong,
     Position,
-    ReceiptRequest,
 )
 from exactstream.errors import GroupError
 from exactstream.options import TimeoutOptions
@@ -64,7 +64,7 @@ class Group:
         settings: RunSettings,
         join: GroupJoin,
         members: dict[int, Worker],
-        production: Production,
+        production: LogProducer,
         position: Position,
         timeouts: TimeoutOptions,
         now: float,
@@ -107,10 +107,10 @@ class Group:
         all_members = self._all_members
         self.timeline = TimelineRecorder(world_size, lambda i: all_members[i].hello.host_name)
         self._held_reports: list[tuple[int, CursorReport | DependencyResult]] = []
-        self._farewell_steps: dict[int, int] = {}  # Until the `Dismissal`.
-        self._receipt_steps = dict.fromkeys(members, join.step)
-        self._requested_receipt_step = join.step
-        self._has_new_receipts = self.has_final_status = False
+        self._leave_steps: dict[int, int] = {}  # Until the `LeaveAck`.
+        self._ack_steps = dict.fromkeys(members, join.step)
+        self._requested_ack_step = join.step
+        self._has_new_acks = self.has_final_status = False
         self._final_steps: dict[int, int] = {}  # Of the members that have closed; 0 after errors.
         self._host_exit_time = math.inf
 
@@ -138,9 +138,9 @@ class Group:
             self.stream.add_consumption(index, message)
         elif isinstance(message, PlanRequest):
             self.stream.request_step(index, message.step)
-        elif isinstance(message, PlanReceipt):
-            if index in self._receipt_steps:
-                self._receipt_steps[index], self._has_new_receipts = message.stop_step, True
+        elif isinstance(message, PlanAck):
+            if index in self._ack_steps:
+                self._ack_steps[index], self._has_new_acks = message.stop_step, True
         elif isinstance(message, StopProposal):
             self._stop_collector.add_proposal(index, message.step, now)
         elif isinstance(message, CursorReport | DependencyResult):
@@ -174,21 +174,21 @@ class Group:
         del self._leave_times[index]
         self.members[index] = worker
         self._all_members[index] = worker
-        self.production.dealer.readmit_worker(worker)
+        self.production.assigner.readmit_worker(worker)
         self.stream.resume_offers()
         self.stream.repeat_plans(index, worker.hello.next_plan_step)
         self._stop_collector.query_worker(index)
         self._stop_collector.repeat_decision(index)
-        if self._farewell_steps:
-            self.send_message(index, ReceiptRequest(self._requested_receipt_step))
+        if self._leave_steps:
+            self.send_message(index, AckRequest(self._requested_ack_step))
 
     def remove_member(self, worker: Worker, now: float) -> None:
         """Unless it has only disconnected, it does not return."""
         if (index := self.find_index(worker)) is None:
             return
         del self.members[index]
-        self._farewell_steps.pop(index, None)
-        self._has_new_receipts = True
+        self._leave_steps.pop(index, None)
+        self._has_new_acks = True
         end_step = self.stream.end_step
         if not (worker.is_closing and end_step is not None):
             self._leave_times[index] = now
@@ -198,15 +198,15 @@ class Group:
         else:
             self.stream.suspend_offers(now)
 
-    def add_farewell(self, index: int, step: int) -> None:
-        """Dismiss the member once the others no longer need it for the steps before `step`."""
-        self._farewell_steps[index] = self._final_steps[index] = step
+    def add_leave_request(self, index: int, step: int) -> None:
+        """Release the member once the others no longer need it for the steps before `step`."""
+        self._leave_steps[index] = self._final_steps[index] = step
         self.refuse_dependencies(self.members[index], "it closed before its commit_after finished")
         self._close_member(index)
-        if step > self._requested_receipt_step:
-            self._requested_receipt_step = step
-            for other in self._receipt_steps:
-                self.send_message(other, ReceiptRequest(step))
+        if step > self._requested_ack_step:
+            self._requested_ack_step = step
+            for other in self._ack_steps:
+                self.send_message(other, AckRequest(step))
 
     def advance(self, now: float) -> bool:
         """Return whether it should be called again at once."""
@@ -215,33 +215,33 @@ class Group:
         self.checkpoints.advance(now)
         if self.stream.is_blocked and self.stream.is_drained:  # The earlier steps come first.
             awaited_item = self._cutter.position.item_number + self._cutter.count_awaited_items()
-            if failure := self.production.dealer.find_failure(awaited_item):
+            if failure := self.production.assigner.find_failure(awaited_item):
                 raise failure.error.to_error()
         return has_planned
 
-    def dismiss_members(self, coordinator_id: str, now: float) -> None:
+    def release_members(self, coordinator_id: str, now: float) -> None:
         """The host of the coordinator also waits for the checkpoints and the final status."""
-        if not (self._farewell_steps and self._has_new_receipts):
+        if not (self._leave_steps and self._has_new_acks):
             return
         received_step = min(
-            (step for index, step in self._receipt_steps.items() if index in self.members),
-            default=self._requested_receipt_step,
+            (step for index, step in self._ack_steps.items() if index in self.members),
+            default=self._requested_ack_step,
         )
-        self._has_new_receipts = False
-        for index, step in list(self._farewell_steps.items()):
+        self._has_new_acks = False
+        for index, step in list(self._leave_steps.items()):
             hosted = self.members[index].hello.hosted
             if hosted and hosted.address.coordinator_id == coordinator_id:
                 self._host_exit_time = min(self._host_exit_time, now + _FINAL_STATUS_SECONDS)
                 exit_time = self._host_exit_time + _FINAL_WRITE_SECONDS * self.is_closed
                 awaits_status = not self.has_final_status and now < exit_time
                 if awaits_status or not self.checkpoints.is_idle:
-                    self._has_new_receipts = True
+                    self._has_new_acks = True
                     continue
             if step <= received_step:
-                del self._farewell_steps[index]
-                self.members[index].link.send_message(Dismissal())
+                del self._leave_steps[index]
+                self.members[index].link.send_message(LeaveAck())
                 if self.stream.end_step is not None and step >= self.stream.end_step:
-                    broadcast_message(self.production.dealer.servers, Dismissal())
+                    broadcast_message(self.production.assigner.servers, LeaveAck())
 
     def find_timeout(self, now: float) -> Exception | None:
         cutoff_time = now - self.timeout_seconds
@@ -309,7 +309,7 @@ class Group:
     def end(self, error: BaseException) -> None:
         message = GroupEnd(self.run_number, ErrorDescription.from_error(error))
         for index, worker in self.members.items():
-            worker.link.send_message(Dismissal() if index in self._farewell_steps else message)
+            worker.link.send_message(LeaveAck() if index in self._leave_steps else message)
         self.checkpoints.end()
         for index, report in self._held_reports:
             if isinstance(report, CursorReport):
@@ -318,8 +318,8 @@ class Group:
 
     def _close_member(self, index: int) -> None:
         self.stream.consumed_steps.pop(index, None)
-        self._receipt_steps.pop(index, None)
-        self._has_new_receipts = True
+        self._ack_steps.pop(index, None)
+        self._has_new_acks = True
         self._stop_collector.close_worker(index)
         self.checkpoints.close_member(index)
 

@@ -29,19 +29,19 @@ from exactstream.elastic.coordinator.log_replica import LogReplica
 from exactstream.elastic.coordinator.open_checkpoints import OpenCheckpoints
 from exactstream.elastic.coordinator.plans import StepPlanner
 from exactstream.elastic.coordinator.preview import GroupPreview
-from exactstream.elastic.coordinator.production import Production
+from exactstream.elastic.coordinator.production import LogProducer
 from exactstream.elastic.coordinator.split_servers import SplitServers
-from exactstream.elastic.coordinator.standbys import Standbys
+from exactstream.elastic.coordinator.standbys import StandbySelector
 from exactstream.elastic.coordinator.workers import PendingGroup, Worker, broadcast_message
 from exactstream.elastic.group_log import GroupLog
 from exactstream.elastic.messages import (
-    Dismissal,
-    Farewell,
     GroupEnd,
     GroupEvent,
     GroupRequest,
     GroupStart,
     LaunchFailure,
+    LeaveAck,
+    LeaveRequest,
     OwnerReport,
     Position,
     ReplayRequiredError,
@@ -91,7 +91,7 @@ class Leadership:
     ) -> None:
         self.error: BaseException | None = None
         self.group: Group | None = None
-        self.production: Production | None = None
+        self.production: LogProducer | None = None
         self.servers = SplitServers()
         self._coordinator_id = coordinator_id
         self._settings = settings
@@ -106,7 +106,7 @@ class Leadership:
         self._starter: GroupStarter | None = None
         self._weight_changer: WeightChanger | None = None  # Of `production`.
         self._preview: GroupPreview | None = None  # Of the group of `_starter`.
-        self._standbys = Standbys(coordinator_id)
+        self._standbys = StandbySelector(coordinator_id)
         self._last_group: Group | None = None
         self._open_checkpoints = OpenCheckpoints()
         self._run_numbers: set[int] = set()  # Of all groups that it has led.
@@ -145,14 +145,14 @@ class Leadership:
                     worker.link.send_message(GroupEvent(message.run_number, refusal))
             elif isinstance(message, LaunchFailure) and self.production:
                 raise message.error.to_error()
-            elif isinstance(message, Farewell):
+            elif isinstance(message, LeaveRequest):
                 worker.is_closing = True
                 if group and index is not None:
-                    group.add_farewell(index, 0 if message.error else message.step)
+                    group.add_leave_request(index, 0 if message.error else message.step)
                     if group.is_closed:
                         self._write_status(group, group.create_status(now), now)
                 else:
-                    worker.link.send_message(Dismissal())
+                    worker.link.send_message(LeaveAck())
         except Exception as launch_error:
             self._end_launch(launch_error)
 
@@ -167,7 +167,7 @@ class Leadership:
         if self.production:
             if self.group and worker.heartbeat and self.production.table.list_ownerships(worker):
                 self.group.stream.repeat_unconsumed_plans()
-            self.production.dealer.remove_worker(worker, now)
+            self.production.assigner.remove_worker(worker, now)
 
     def cancel_membership(self, worker: Worker) -> None:
         """The worker stopped waiting for its join while the `GroupStart` was on its way."""
@@ -213,7 +213,7 @@ class Leadership:
             )
             has_work = bool(self.group and self.group.advance(now))
             if self.group:
-                self.group.dismiss_members(self._coordinator_id, now)
+                self.group.release_members(self._coordinator_id, now)
             if now >= self._timer_time + _TIMER_SECONDS:
                 self._timer_time = now
                 self._check_timers(now)
@@ -365,7 +365,7 @@ class Leadership:
         preview, self._preview = self._preview, None
         if not preview:
             return None
-        preview.production.dealer.end_expectation()
+        preview.production.assigner.end_expectation()
         return preview.planner if preview.production is self.production else None
 
     def _request_start(self, group: PendingGroup, point: ResumePoint, replica: LogReplica) -> None:
@@ -431,12 +431,12 @@ class Leadership:
         )
         self._end_group(GroupError(f"group {join.group_id!r} has replaced this one"))
         is_takeover, planner = not self.production, self._end_preview()
-        production = self.production or Production(self._group_log.job, point, replica, position)
+        production = self.production or LogProducer(self._group_log.job, point, replica, position)
         self.production = production
         production.start_group(run_number, list(members.values()), position, now)
         servers = self.servers.list_new_workers(production)
         if is_takeover:
-            production.adopt_holdings([*members.values(), *servers])
+            production.adopt_ownerships([*members.values(), *servers])
         if is_takeover and (job := self._group_log.job).is_mixture:
             self._weight_changer = WeightChanger(
                 self._group_log.store, job, point, production.weight_queue, self._submit_log_task
@@ -460,7 +460,7 @@ class Leadership:
             self._settings.replica_count,
             self._timeouts,
             lambda: production.log,
-            production.auditor,
+            production.validator,
             self._submit_task,
             group.send_outcome,
             partial(self._fail_group, run_number),

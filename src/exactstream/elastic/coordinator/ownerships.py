@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from exactstream.elastic.coordinator.workers import Worker
-from exactstream.elastic.messages import Limit, OwnerOrder, PhaseSummary
+from exactstream.elastic.messages import Limit, OwnerCommand, PhaseSummary
 from exactstream.order.events import Progress
 from exactstream.order.shuffle import IntArray
 
@@ -22,7 +22,7 @@ class Ownership:
     Attributes:
         start_item: Its first item that is not released.
         phase_index: The last phase that it has been sent.
-        is_confirmed: False from a takeover until its `HoldingUpdate`.
+        is_confirmed: False from a takeover until its `OwnershipUpdate`.
     """
 
     number: int
@@ -46,11 +46,11 @@ class Ownership:
         return first_item < min(stop_item, self.stop_bound)
 
     def send_order(self, message: Any) -> None:
-        self.worker.link.send_message(OwnerOrder(self.number, message))
+        self.worker.link.send_message(OwnerCommand(self.number, message))
 
 
 @dataclass(frozen=True, slots=True)
-class Deal:
+class SplitAssignment:
     """Splits whose items from `start_item` to `stop_item` go to `worker`."""
 
     worker: Worker
@@ -60,7 +60,7 @@ class Deal:
 
 
 class OwnershipTable:
-    """No two ownerships have the same item of a split. `deal_gaps` covers the items that none has.
+    """No two ownerships have the same item of a split. `assign_gaps` covers the items without one.
 
     Attributes:
         version: Changes whenever an ownership is added, limited or removed.
@@ -117,8 +117,10 @@ class OwnershipTable:
             if ownership.stop_bound <= item_number:
                 self._apply_limit(ownership)
 
-    def deal_gaps(self, needed_item: int, capacities: Mapping[Worker, float]) -> Iterator[Deal]:
-        """Deal each uncovered split to the first worker with the least load for its capacity."""
+    def assign_gaps(
+        self, needed_item: int, capacities: Mapping[Worker, float]
+    ) -> Iterator[SplitAssignment]:
+        """Assign each uncovered split to the first worker with the least load for its capacity."""
         gaps: defaultdict[tuple[int, int | None], list[int]] = defaultdict(list)
         for split_id in sorted(self.unchecked_splits):
             item: float = needed_item
@@ -134,13 +136,13 @@ class OwnershipTable:
         loads = [((self._count_splits(w) + 1) / capacities[w], i) for i, w in enumerate(workers)]
         heapq.heapify(loads)
         for start_item, stop_item in sorted(gaps, key=lambda gap: gap[1] is not None):
-            dealt: defaultdict[int, list[int]] = defaultdict(list)
+            assigned: defaultdict[int, list[int]] = defaultdict(list)
             for split_id in gaps[start_item, stop_item]:
                 load, index = loads[0]
                 heapq.heapreplace(loads, (load + 1 / capacities[workers[index]], index))
-                dealt[index].append(split_id)
-            for index, split_ids in dealt.items():
-                yield Deal(workers[index], split_ids, start_item, stop_item)
+                assigned[index].append(split_id)
+            for index, split_ids in assigned.items():
+                yield SplitAssignment(workers[index], split_ids, start_item, stop_item)
 
     def limit_surplus(
         self,
@@ -151,7 +153,7 @@ class OwnershipTable:
     ) -> None:
         """Limit open ownerships of `workers`, until about `max_count` splits are free.
 
-        A worker keeps its largest ones, as far as a new deal would give it as many splits.
+        A worker keeps its largest ones, as far as a new assignment would give it as many splits.
         """
         counts = Counter(capacities.values())
         max_load = len(self._by_split) / sum(capacities.values())

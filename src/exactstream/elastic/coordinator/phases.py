@@ -35,7 +35,7 @@ class MergedPlanner(Planner):
         log: StepLog,
         position: Position,
         table: OwnershipTable,
-        is_audit_idle: Callable[[], bool],
+        is_validator_idle: Callable[[], bool],
     ) -> None:
         state = log.create_state(position.item_number, position.step)
         # Each owner counts bad rows from its own start, so their sum is a lower bound.
@@ -44,7 +44,7 @@ class MergedPlanner(Planner):
         self.unlogged_phase: LoggedPhase | None = None
         self._log = log
         self._table = table
-        self._is_audit_idle = is_audit_idle
+        self._is_validator_idle = is_validator_idle
         self._first_index = log.find_phase_index(position.item_number)
         self._requests: list[SummaryRequest] = []  # Of the current phase.
         self._merged_progress: Progress | None = None
@@ -76,7 +76,7 @@ class MergedPlanner(Planner):
             self._merge_progress()
         if not self.unlogged_phase:
             self.check_weight_queue()
-        while (request := self._request) and self._is_audit_idle():
+        while (request := self._request) and self._is_validator_idle():
             if not ((last := self._unsummarized.find_lowest()) and self._has_summary(last)):
                 break
             self.handle_event(0, self._merge_reports(request))

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 
 from exactstream.elastic.coordinator.plans import PlannedStep, StepPlanner
-from exactstream.elastic.coordinator.production import Production
+from exactstream.elastic.coordinator.production import LogProducer
 from exactstream.elastic.coordinator.steps import StepCutter, StepExtent
 from exactstream.elastic.member.plans import REFILL_DIVISOR
 from exactstream.elastic.messages import Consumption, MemberPlans, Position, Window
@@ -28,7 +28,7 @@ class PlanStream:
     def __init__(
         self,
         job: JobSettings,
-        production: Production,
+        production: LogProducer,
         cutter: StepCutter,
         planner: StepPlanner,
         world_size: int,

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from exactstream.assignment.settings import BalanceSettings
 from exactstream.assignment.steps import assign_step
 from exactstream.elastic.coordinator.ownerships import Ownership
-from exactstream.elastic.coordinator.production import Production
+from exactstream.elastic.coordinator.production import LogProducer
 from exactstream.elastic.coordinator.steps import StepExtent
 from exactstream.elastic.messages import MemberPlan
 from exactstream.order.ownership import get_owner
@@ -59,7 +59,7 @@ class StepPlanner:
     """
 
     def __init__(
-        self, production: Production, world_size: int, balance: BalanceSettings | None
+        self, production: LogProducer, world_size: int, balance: BalanceSettings | None
     ) -> None:
         self.awaited_ownerships: list[Ownership] = []
         self._production = production

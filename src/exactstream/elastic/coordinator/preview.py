@@ -2,7 +2,7 @@
 
 from exactstream.coordination.messages import RunSettings
 from exactstream.elastic.coordinator.plans import StepPlanner
-from exactstream.elastic.coordinator.production import Production
+from exactstream.elastic.coordinator.production import LogProducer
 from exactstream.elastic.coordinator.steps import StepCutter
 from exactstream.elastic.coordinator.workers import PendingGroup
 from exactstream.elastic.messages import PlanPreview, Position
@@ -19,7 +19,7 @@ class GroupPreview:
         self,
         settings: RunSettings,
         group: PendingGroup,
-        production: Production,
+        production: LogProducer,
         position: Position,
         now: float,
     ) -> None:
@@ -36,7 +36,7 @@ class GroupPreview:
             production.omitted_steps,
             production.skipped_steps,
         )
-        production.dealer.expect_group([worker for worker, _ in group.joins.values()], now)
+        production.assigner.expect_group([worker for worker, _ in group.joins.values()], now)
 
     def send_plans(self) -> None:
         """Call this after each change of the offers. It sends at most once."""

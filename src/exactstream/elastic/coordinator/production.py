@@ -8,29 +8,34 @@ from msgspec.structs import replace
 
 from exactstream.checkpoint.resume.resumption import ResumePoint
 from exactstream.coordination.coordinator.weight_changer import create_weight_queue
-from exactstream.elastic.audit import GroupAuditor
 from exactstream.elastic.checkpoints import NextBlockTable
-from exactstream.elastic.coordinator.dealer import Dealer
+from exactstream.elastic.coordinator.assigner import SplitAssigner
 from exactstream.elastic.coordinator.log_replica import LogReplica
 from exactstream.elastic.coordinator.offers import OfferPool
-from exactstream.elastic.coordinator.ownerships import Deal, OpenMinimum, Ownership, OwnershipTable
+from exactstream.elastic.coordinator.ownerships import (
+    OpenMinimum,
+    Ownership,
+    OwnershipTable,
+    SplitAssignment,
+)
 from exactstream.elastic.coordinator.phases import MergedPlanner
 from exactstream.elastic.coordinator.workers import Worker, broadcast_message
 from exactstream.elastic.messages import (
     Grant,
-    HoldingUpdate,
     ItemOffer,
     NextBlocks,
     OwnerFailure,
     OwnerReport,
+    OwnershipUpdate,
     PhaseEnd,
     PhaseSummary,
     Position,
     Window,
 )
+from exactstream.elastic.validator import GroupValidator
 from exactstream.errors import TooManyBadRowsError, TransformError
 from exactstream.exchange.messages import PeerAddress
-from exactstream.order.events import AuditorEvent, Progress, SlotReport
+from exactstream.order.events import Progress, SlotReport, ValidatorEvent
 from exactstream.order.phase_planner import check_bad_row_count
 from exactstream.order.state import JobSettings, JobState
 from exactstream.step_log.builder import SegmentBuilder
@@ -42,7 +47,7 @@ _RETRY_SECONDS = 0.5
 _MAX_ADOPTED_LAG_STEPS = 64  # Beyond the log's lead. A new pipeline gets there sooner.
 
 
-class Production:
+class LogProducer:
     """Lasts through all groups that one coordinator leads in a row."""
 
     def __init__(
@@ -52,10 +57,10 @@ class Production:
         self.log = log = replica.log
         self.table = OwnershipTable(log.split_count, self._handle_limit)
         self.offers = OfferPool(log, self.table.by_number)
-        self.auditor = GroupAuditor(job, point.state, self._send_audit_event)
+        self.validator = GroupValidator(job, point.state, self._send_validator_event)
         self.window = Window(0, 0, 0)
         self.addresses: dict[int, PeerAddress] = {}  # By worker ID.
-        self.dealer = Dealer(self.table, log)
+        self.assigner = SplitAssigner(self.table, log)
         self.source_names = tuple(point.state.phase.settings_by_name)
         self.empty_state = point.state.select_splits([])
         self.omitted_steps = point.state.omitted_steps
@@ -81,41 +86,43 @@ class Production:
     def start_group(
         self, run_number: int, workers: list[Worker], position: Position, now: float
     ) -> None:
-        self.dealer.start_group(workers, now)
+        self.assigner.start_group(workers, now)
         self._set_position(position)
         self._next_number = run_number << 32
         self.addresses = {
-            w.worker_id: w.hello.exchange_address for w in (*workers, *self.dealer.servers)
+            w.worker_id: w.hello.exchange_address for w in (*workers, *self.assigner.servers)
         }
 
     def add_server(self, worker: Worker) -> None:
-        self.dealer.add_server(worker)
+        self.assigner.add_server(worker)
         self.addresses[worker.worker_id] = worker.hello.exchange_address
 
-    def adopt_holdings(self, workers: list[Worker]) -> None:
+    def adopt_ownerships(self, workers: list[Worker]) -> None:
         """Take over the pipelines of earlier leaders. Of two that overlap, the newer one stays."""
         log, position = self.log, self._position
         lag_count = _MAX_ADOPTED_LAG_STEPS * self._job.get_batch_size(position.step)
         min_item = max(log.start_item, 2 * position.item_number - log.head_item - lag_count)
-        holdings = [(holding, w) for w in workers for holding in w.list_holdings(log.lineage_id)]
-        for holding, worker in sorted(holdings, key=lambda pair: -pair[0].ownership_number):
+        ownership_infos = [
+            (info, w) for w in workers for info in w.describe_ownerships(log.lineage_id)
+        ]
+        for info, worker in sorted(ownership_infos, key=lambda pair: -pair[0].ownership_number):
             ownership = Ownership(
-                holding.ownership_number,
+                info.ownership_number,
                 worker,
-                np.array(holding.split_ids, np.int64),
-                holding.start_item,
-                holding.stop_item,
-                holding.phase_index,
+                np.array(info.split_ids, np.int64),
+                info.start_item,
+                info.stop_item,
+                info.phase_index,
                 is_confirmed=False,
             )
-            last_item = holding.stop_item or holding.start_item
-            is_in_log = min_item <= holding.start_item and last_item <= log.head_item
+            last_item = info.stop_item or info.start_item
+            is_in_log = min_item <= info.start_item and last_item <= log.head_item
             is_needed = ownership.stop_bound > position.item_number
             if is_in_log and is_needed and not self.table.has_overlap(ownership):
-                if holding.has_passed_samples:
-                    self.auditor.checked_worker_ids.add(worker.worker_id)
+                if info.has_passed_samples:
+                    self.validator.checked_worker_ids.add(worker.worker_id)
                 self._add_ownership(ownership)
-                self._known_phase_index = max(self._known_phase_index, holding.phase_index)
+                self._known_phase_index = max(self._known_phase_index, info.phase_index)
 
     def has_owners(self, item_number: int) -> bool:
         """Return whether all items from `item_number` on have owners, or are about to get them."""
@@ -129,7 +136,7 @@ class Production:
                 self.table.release_items(window.released_item)
                 self.offers.release_items(window.released_item)
             self.window = window
-            has_passed = bool(self.auditor.sampled_names) and self.auditor.are_samples_checked
+            has_passed = bool(self.validator.sampled_names) and self.validator.are_samples_checked
             message = replace(window, has_passed_samples=has_passed)
             broadcast_message(self.table.list_owners(), message)
             self._send_progress()  # It shares the window's write.
@@ -144,14 +151,14 @@ class Production:
 
     def handle_report(self, worker: Worker, report: OwnerReport) -> Exception | None:
         """Return an error that ends only this worker. Its ownerships are then revoked."""
-        can_fail_alone = self.auditor.can_fail_alone(worker.worker_id)
+        can_fail_alone = self.validator.can_fail_alone(worker.worker_id)
         try:
             self._apply_report(worker, report)
         except (TransformError, TooManyBadRowsError) as error:
             if not can_fail_alone:
                 raise
-            self.dealer.exclude_worker(worker)
-            self.auditor.reject_worker(worker.worker_id)
+            self.assigner.exclude_worker(worker)
+            self.validator.reject_worker(worker.worker_id)
             return error
         return None
 
@@ -161,11 +168,11 @@ class Production:
             ownership = self.table.by_number.get(report.ownership_number)
             if not ownership or ownership.worker is not worker:
                 break
-            if isinstance(message, HoldingUpdate):
-                self._confirm_holding(ownership, message)
+            if isinstance(message, OwnershipUpdate):
+                self._confirm_ownership(ownership, message)
             elif not ownership.is_confirmed:
                 continue
-            elif isinstance(message, ItemOffer) and self.auditor.is_unverified(worker.worker_id):
+            elif isinstance(message, ItemOffer) and self.validator.is_unverified(worker.worker_id):
                 self._held_offers.append((ownership, message))
             elif isinstance(message, ItemOffer):
                 self.offers.add_offer(ownership, message)
@@ -182,13 +189,13 @@ class Production:
             elif isinstance(message, NextBlocks):
                 self.next_blocks.add_blocks(message)
             elif isinstance(message, OwnerFailure):
-                self.dealer.add_failure(ownership, message)
+                self.assigner.add_failure(ownership, message)
             else:
-                self.auditor.handle_event(ownership.number, message)
+                self.validator.handle_event(ownership.number, message)
 
     def move_splits_from(self, worker: Worker) -> None:
         """Have others supply the items that `worker` has not yet been asked to offer."""
-        self.dealer.move_splits(worker, self.window.offer_stop_item)
+        self.assigner.move_splits(worker, self.window.offer_stop_item)
 
     def measure_append_seconds(self, now: float) -> float:
         """Return the age of the step log's request, if the offers are waiting for it."""
@@ -205,14 +212,16 @@ class Production:
         if self._segment_number != self.log.next_segment_number:
             self._handle_segments()
         has_lead = self.log.head_item >= self.window.offer_stop_item
-        self.dealer.rebalance_splits(now, has_lead=has_lead, is_awaited=is_awaited)
-        if deals := self.dealer.deal_gaps(self._position.item_number, now, is_awaited=is_awaited):
-            self._grant_deals(deals)
-        self.auditor.check_timers(now)
+        self.assigner.rebalance_splits(now, has_lead=has_lead, is_awaited=is_awaited)
+        if assignments := self.assigner.assign_gaps(
+            self._position.item_number, now, is_awaited=is_awaited
+        ):
+            self._grant_assignments(assignments)
+        self.validator.check_timers(now)
         self._release_offers()
         # An owner in a later phase would count as ready for every round of the log's last one.
         is_current = self.log.last_phase_index >= self._known_phase_index
-        if is_current and not self.auditor.has_unverified_owner:
+        if is_current and not self.validator.has_unverified_owner:
             self._planner.advance()
         progress, sent = self._planner.progress, self._sent_progress
         if (
@@ -222,13 +231,13 @@ class Production:
         ):
             self._progress_time = now
             self._send_progress()
-        if not self._replica.is_busy and self.auditor.are_samples_checked:
+        if not self._replica.is_busy and self.validator.are_samples_checked:
             self._extend_log(now)
 
     def _release_offers(self) -> None:
         held, self._held_offers = self._held_offers, []
         for ownership, offer in held:
-            if self.auditor.is_unverified(ownership.worker.worker_id):
+            if self.validator.is_unverified(ownership.worker.worker_id):
                 self._held_offers.append((ownership, offer))
             elif self.table.by_number.get(ownership.number) is ownership:
                 self.offers.add_offer(ownership, offer)
@@ -245,11 +254,11 @@ class Production:
 
     def _create_planner(self) -> MergedPlanner:
         planner = MergedPlanner(
-            self._job, self.log, self._position, self.table, lambda: self.auditor.is_idle
+            self._job, self.log, self._position, self.table, lambda: self.validator.is_idle
         )
         planner.weight_queue = self.weight_queue
         planner.handle_segment()
-        self.auditor.follow_phase(planner.phase)
+        self.validator.follow_phase(planner.phase)
         return planner
 
     def _handle_segments(self) -> None:
@@ -269,7 +278,7 @@ class Production:
         for ownership in self.table.open.values():  # The log may now contradict its last report.
             self._planner.check_progress(ownership.progress)
         if has_phases:
-            self.auditor.follow_phase(log.get_phase(last_index).phase)
+            self.validator.follow_phase(log.get_phase(last_index).phase)
             self.send_phases()
         self._replica.release_items(self.window.released_item)
 
@@ -313,19 +322,19 @@ class Production:
             for source, count in zip(state.phase.sources, state.bad_row_counts, strict=True):
                 check_bad_row_count(self._job, source.settings, source.epoch, count)
 
-    def _grant_deals(self, deals: list[Deal]) -> None:
+    def _grant_assignments(self, assignments: list[SplitAssignment]) -> None:
         log = self.log
         lagging = [o for o in self.table.open.values() if o.reported_item < log.head_item]
         starting_count = sum(len(o.split_ids) for o in lagging) + sum(
-            len(d.split_ids) for d in deals
+            len(d.split_ids) for d in assignments
         )
         states: dict[int, JobState] = {}
-        for deal in deals:
-            if deal.start_item != log.end_item:
-                if deal.start_item not in states:
-                    states[deal.start_item] = self._create_state(deal.start_item)
-                state = states[deal.start_item].select_splits(deal.split_ids)
-                self._grant_splits(deal, state, min(starting_count, log.split_count))
+        for assignment in assignments:
+            if assignment.start_item != log.end_item:
+                if assignment.start_item not in states:
+                    states[assignment.start_item] = self._create_state(assignment.start_item)
+                state = states[assignment.start_item].select_splits(assignment.split_ids)
+                self._grant_splits(assignment, state, min(starting_count, log.split_count))
 
     def _create_state(self, item_number: int) -> JobState:
         """The step number is an estimate. An owner's steps only carry its items."""
@@ -343,18 +352,30 @@ class Production:
             pending_skip_rows=(),
         )
 
-    def _grant_splits(self, deal: Deal, state: JobState, starting_count: int) -> None:
-        worker, start_item = deal.worker, deal.start_item
+    def _grant_splits(
+        self, assignment: SplitAssignment, state: JobState, starting_count: int
+    ) -> None:
+        worker, start_item = assignment.worker, assignment.start_item
         if not self.table.list_ownerships(worker):
             worker.link.send_message(self.window)
             worker.link.send_message(self._sent_progress)
         self._next_number += 1
-        split_ids, phase_index = np.array(deal.split_ids), self.log.find_phase_index(start_item)
+        split_ids, phase_index = (
+            np.array(assignment.split_ids),
+            self.log.find_phase_index(start_item),
+        )
         ownership = Ownership(
-            self._next_number, worker, split_ids, start_item, deal.stop_item, phase_index
+            self._next_number, worker, split_ids, start_item, assignment.stop_item, phase_index
         )
         ownership.send_order(
-            Grant(deal.split_ids, state, start_item, deal.stop_item, phase_index, starting_count)
+            Grant(
+                assignment.split_ids,
+                state,
+                start_item,
+                assignment.stop_item,
+                phase_index,
+                starting_count,
+            )
         )
         self._add_ownership(ownership)
         self._send_logged_phases(ownership)
@@ -362,14 +383,14 @@ class Production:
     def _add_ownership(self, ownership: Ownership) -> None:
         hello = ownership.worker.hello
         self.table.add_ownership(ownership)
-        self.auditor.add_owner(ownership.number, hello.worker_id, hello.host_name)
+        self.validator.add_owner(ownership.number, hello.worker_id, hello.host_name)
 
     def _handle_limit(self, ownership: Ownership, has_ended: bool) -> None:
         self._builder.remove_owner(ownership.number)
         if has_ended:
-            self.auditor.remove_owner(ownership.number)
+            self.validator.remove_owner(ownership.number)
 
-    def _confirm_holding(self, ownership: Ownership, update: HoldingUpdate) -> None:
+    def _confirm_ownership(self, ownership: Ownership, update: OwnershipUpdate) -> None:
         ownership.is_confirmed = True
         stop_bound = math.inf if update.stop_item is None else update.stop_item
         first_item = max(ownership.start_item, self._position.item_number)
@@ -377,6 +398,6 @@ class Production:
             self.table.limit_ownership(ownership, 0)
         ownership.start_item = max(ownership.start_item, update.start_item)
 
-    def _send_audit_event(self, number: int, event: AuditorEvent) -> None:
+    def _send_validator_event(self, number: int, event: ValidatorEvent) -> None:
         if ownership := self.table.by_number.get(number):
             ownership.send_order(event)

@@ -1,7 +1,7 @@
 """The workers that own splits without belonging to a group."""
 
 from exactstream.coordination.messages import ErrorDescription
-from exactstream.elastic.coordinator.production import Production
+from exactstream.elastic.coordinator.production import LogProducer
 from exactstream.elastic.coordinator.workers import Worker
 from exactstream.elastic.messages import GroupEnd, ServerHeartbeat
 from exactstream.errors import ConfigurationError
@@ -11,7 +11,7 @@ _SILENCE_SECONDS = 2.0
 
 
 class SplitServers:
-    """Every coordinator knows the servers and their holdings, so a takeover can keep those."""
+    """Every coordinator knows the servers and their ownerships, so a takeover can keep those."""
 
     def __init__(self) -> None:
         self.workers: list[Worker] = []
@@ -28,9 +28,9 @@ class SplitServers:
     def list_silent_workers(self, now: float) -> list[Worker]:
         return [worker for worker in self.workers if now > worker.receive_time + _SILENCE_SECONDS]
 
-    def list_new_workers(self, production: Production) -> list[Worker]:
+    def list_new_workers(self, production: LogProducer) -> list[Worker]:
         """Return those to admit, and refuse any with other settings."""
-        new = [w for w in self.workers if w not in production.dealer.servers]
+        new = [w for w in self.workers if w not in production.assigner.servers]
         for worker in new:
             if worker.settings_difference:
                 error = ErrorDescription.from_error(ConfigurationError(worker.settings_difference))

@@ -8,7 +8,7 @@ _START_SECONDS = 30.0  # After that, a worker that has not started one is not as
 _STANDBY_PRIORITY = 0
 
 
-class Standbys:
+class StandbySelector:
     """Keeps standbys on other machines than the leader's, far apart in the order of the ranks.
 
     Launchers number the ranks of a rack or zone consecutively.

@@ -9,9 +9,9 @@ from exactstream.elastic.links import Link
 from exactstream.elastic.messages import (
     GroupJoin,
     Hello,
-    Holding,
     JoinFailure,
     ModelPosition,
+    OwnershipInfo,
     Pong,
     ReplayRequiredError,
     ServerHeartbeat,
@@ -56,11 +56,11 @@ class Worker:
     def weight(self) -> float:
         return self.heartbeat.weight if self.heartbeat else 1.0
 
-    def list_holdings(self, lineage_id: str) -> list[Holding]:
+    def describe_ownerships(self, lineage_id: str) -> list[OwnershipInfo]:
         """A server can outlast a launch. The fence keeps a member of another lineage out."""
         if self.heartbeat:
-            return self.heartbeat.holdings if self.heartbeat.lineage_id == lineage_id else []
-        return self.join.holdings if self.join else []
+            return self.heartbeat.ownership_infos if self.heartbeat.lineage_id == lineage_id else []
+        return self.join.ownership_infos if self.join else []
 
 
 def broadcast_message(workers: Iterable[Worker], message: Message) -> None:

@@ -27,13 +27,13 @@ from exactstream.elastic.member.plans import (
     StepListener,
 )
 from exactstream.elastic.messages import (
+    AckRequest,
     GroupEvent,
     GroupRequest,
     GroupStart,
     MemberPlans,
     ModelPosition,
     Position,
-    ReceiptRequest,
 )
 from exactstream.errors import CheckpointError, GroupError, RunSupersededError
 from exactstream.options import TimeoutOptions
@@ -164,8 +164,8 @@ class Membership:
         elif isinstance(message, MemberPlans) and self.plans:
             preview, self._preview = self._preview, None
             self.plans.add_plans(message, preview)
-        elif isinstance(message, ReceiptRequest) and self.plans:
-            self.plans.add_receipt_request(message.stop_step)
+        elif isinstance(message, AckRequest) and self.plans:
+            self.plans.add_ack_request(message.stop_step)
         elif isinstance(message, StopQuery):
             self.request_stop()
         elif isinstance(message, StopDecision):

@@ -116,7 +116,7 @@ class CoordinatorLinks:
         self._priority = max(priority, priority if self._priority is None else self._priority)
         self._group_id = group_id if self._priority == FALLBACK_PRIORITY else None
         if self.hello.hosted and (self._priority, self._group_id) != previous:
-            self._announce_hosted(self.hello.hosted.address)
+            self._publish_hosted(self.hello.hosted.address)
 
     def stop_hosting(self) -> None:
         if self._priority is not None:
@@ -128,10 +128,10 @@ class CoordinatorLinks:
             self._priority = None
             self.update_hello(replace(self.hello, hosted=None))
         elif self._priority is not None:
-            self._announce_hosted(address)
+            self._publish_hosted(address)
             self._set_addresses(self.known_addresses | {address})
 
-    def _announce_hosted(self, address: CoordinatorAddress) -> None:
+    def _publish_hosted(self, address: CoordinatorAddress) -> None:
         assert self._priority is not None
         self.update_hello(replace(self.hello, hosted=HostedCoordinator(address, self._priority)))
         if self._group_id or self._priority > FALLBACK_PRIORITY:

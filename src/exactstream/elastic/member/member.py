@@ -19,19 +19,19 @@ from exactstream.elastic.member.plans import FetchDepth, Fetcher, PreviewFetch
 from exactstream.elastic.member.server import SplitServer
 from exactstream.elastic.messages import (
     CoordinatorAddress,
-    Coordinators,
-    Dismissal,
-    Farewell,
+    CoordinatorList,
     GroupEnd,
     GroupEvent,
     GroupJoin,
     GroupStart,
     Hello,
-    Holding,
     HostRequest,
     JoinCancel,
     JoinFailure,
-    OwnerOrder,
+    LeaveAck,
+    LeaveRequest,
+    OwnerCommand,
+    OwnershipInfo,
     PhaseProgress,
     Ping,
     PlanPreview,
@@ -56,11 +56,11 @@ _SLOW_JOIN_SECONDS = 3.0
 class Owners(Protocol):
     """The part of an `OwnerSet` that the leader controls."""
 
-    def list_holdings(self) -> list[Holding]: ...
+    def describe_ownerships(self) -> list[OwnershipInfo]: ...
 
     def handle_group_start(self, message: GroupStart) -> None: ...
 
-    def handle_message(self, message: OwnerOrder | Window | PhaseProgress) -> None: ...
+    def handle_message(self, message: OwnerCommand | Window | PhaseProgress) -> None: ...
 
 
 class MemberSession:
@@ -99,7 +99,7 @@ class MemberSession:
         self._join_number = self._run_number = self._item_number = 0
         self._join_time = 0.0
         self._server: SplitServer | None = None
-        self._farewell: tuple[Farewell, Callable[[], object]] | None = None
+        self._leave_request: tuple[LeaveRequest, Callable[[], object]] | None = None
 
     @property
     def is_joining(self) -> bool:
@@ -126,8 +126,8 @@ class MemberSession:
             return
         self._join_number += 1
         self._join_time, self.awaited, self.pong = now, "", Pong()
-        holdings = self._owners.list_holdings()
-        self._join = GroupJoin(self._join_number, *request, self._run_number, holdings)
+        ownership_infos = self._owners.describe_ownerships()
+        self._join = GroupJoin(self._join_number, *request, self._run_number, ownership_infos)
         self._coordinators.broadcast_message(self._join)
         if previous:
             previous.end(GroupError(f"this worker has joined group {request.group_id} since"))
@@ -153,17 +153,17 @@ class MemberSession:
     def announce_departure(self) -> None:
         self._coordinators.update_hello(replace(self._coordinators.hello, is_departing=True))
 
-    def leave(self, error: ErrorDescription | None, on_dismissal: Callable[[], object]) -> None:
-        """Call `on_dismissal` once no other member needs this worker, or its leader is gone."""
+    def leave(self, error: ErrorDescription | None, on_release: Callable[[], object]) -> None:
+        """Call `on_release` once no other member needs this worker, or its leader is gone."""
         if self._join:
             self._end_membership(GroupError("the loader is closed"))
         plans = self._membership.plans if self._membership else None
         if self._membership and plans:
             self._membership.drain_consumptions()
             plans.close()
-        self._farewell = (Farewell(plans.position.step if plans else 0, error), on_dismissal)
-        self.send_to_leader(self._farewell[0])
-        self._check_farewell()
+        self._leave_request = (LeaveRequest(plans.position.step if plans else 0, error), on_release)
+        self.send_to_leader(self._leave_request[0])
+        self._check_leave_request()
 
     def fail(self, error: Exception) -> None:
         """End the membership, and refuse every later join."""
@@ -199,7 +199,7 @@ class MemberSession:
             del self._coordinators.links[entry.address.coordinator_id]
             for membership in self._list_memberships(entry):
                 membership.handle_disconnect(reason)
-            self._check_farewell()
+            self._check_leave_request()
             if self._join:
                 self._find_coordinator(self._join, now)
 
@@ -228,7 +228,7 @@ class MemberSession:
             if self._join and self._membership and message.join_number == self._join_number:
                 preview = PreviewFetch(message, entry.address.coordinator_id, self._fetcher)
                 self._membership.set_preview(preview)
-        elif isinstance(message, Coordinators):
+        elif isinstance(message, CoordinatorList):
             entry.listed_addresses = message.addresses
             self._coordinators.update_addresses()
         elif isinstance(message, HostRequest) and message.priority is not None:
@@ -252,7 +252,7 @@ class MemberSession:
 
     def check_timers(self, now: float) -> None:
         if self._server:
-            self._server.check_timers(self._owners.list_holdings, self._create_ping(), now)
+            self._server.check_timers(self._owners.describe_ownerships, self._create_ping(), now)
             return
         coordinators = self._coordinators
         for membership in self._list_memberships():
@@ -267,7 +267,7 @@ class MemberSession:
                 membership.close(GroupError("its coordinator was replaced, and does not answer"))
         self._earlier_memberships = [m for m in self._earlier_memberships if m.awaits_outcomes]
         self._send_pings(now)
-        self._check_farewell()
+        self._check_leave_request()
         if not (join := self._join):
             if coordinators.links or now > _FIRST_SEARCH_SECONDS:
                 coordinators.set_search(None)
@@ -379,14 +379,14 @@ class MemberSession:
             membership.end(error)
 
     def _obey_leader(self, message: Message) -> None:
-        if isinstance(message, OwnerOrder | Window | PhaseProgress):
+        if isinstance(message, OwnerCommand | Window | PhaseProgress):
             self._owners.handle_message(message)
         elif isinstance(message, RelayedRequest | RelayedReply):
             self._fetcher.handle_relay(message)
         elif isinstance(message, HostRequest):
             self._coordinators.stop_hosting()
-        elif isinstance(message, Dismissal):
-            self._check_farewell(is_dismissed=True)
+        elif isinstance(message, LeaveAck):
+            self._check_leave_request(is_acknowledged=True)
             if self._server:
                 self._server.finish(None)
 
@@ -402,10 +402,10 @@ class MemberSession:
         self._join = None
         self._coordinators.set_search(None)
 
-    def _check_farewell(self, *, is_dismissed: bool = False) -> None:
+    def _check_leave_request(self, *, is_acknowledged: bool = False) -> None:
         membership = self._membership
         is_needed = membership and not membership.error
         is_connected = self._coordinators.leader_id in self._coordinators.links
-        if self._farewell and (is_dismissed or not (is_needed and is_connected)):
-            on_dismissal, self._farewell = self._farewell[1], None
-            on_dismissal()
+        if self._leave_request and (is_acknowledged or not (is_needed and is_connected)):
+            on_release, self._leave_request = self._leave_request[1], None
+            on_release()

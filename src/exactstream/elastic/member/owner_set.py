@@ -16,13 +16,13 @@ from exactstream.elastic.member.phase_follower import PhaseFollower
 from exactstream.elastic.messages import (
     Grant,
     GroupStart,
-    Holding,
-    HoldingUpdate,
     Limit,
     NextBlocks,
+    OwnerCommand,
     OwnerFailure,
-    OwnerOrder,
     OwnerReport,
+    OwnershipInfo,
+    OwnershipUpdate,
     PhaseEnd,
     PhaseProgress,
     Window,
@@ -32,9 +32,8 @@ from exactstream.exchange.items import ItemReply, create_reply
 from exactstream.formats.row_table import create_object_array
 from exactstream.order.events import (
     AcceptedRow,
-    AuditorEvent,
+    FailureReply,
     FailureReport,
-    FailureVerdict,
     ListedErrorType,
     PlannerEvent,
     PrefetchFailure,
@@ -45,6 +44,7 @@ from exactstream.order.events import (
     SlotReport,
     SummaryReport,
     TransformNotice,
+    ValidatorEvent,
 )
 from exactstream.order.shuffle import IntArray
 from exactstream.order.steps import SOURCE_EPOCH
@@ -107,8 +107,8 @@ class _Ownership:
         while self._slot_reports and self._slot_reports[0].stop_item <= item_number:
             self._slot_reports.popleft()
 
-    def handle_auditor_event(self, event: AuditorEvent) -> None:
-        if isinstance(event, FailureVerdict):
+    def handle_validator_event(self, event: ValidatorEvent) -> None:
+        if isinstance(event, FailureReply):
             self._failure_reports.pop(event.report_id, None)
         elif isinstance(event, ProbeRequest):
             self._probe_ids[request_id := next(self._probe_counter)] = event.request_id
@@ -134,14 +134,14 @@ class _Ownership:
             failure = OwnerFailure(self._offered_item, ErrorDescription.from_error(error))
             return self.record_outputs([failure])
         if self.follower.is_overruled and self.stop_item is None:  # A new pipeline replaces it.
-            return [HoldingUpdate(0, 0)]
+            return [OwnershipUpdate(0, 0)]
         return [summary] if summary else []
 
     def repeat_messages(self, logged_item: int) -> Iterator[Any]:
         """Yield what a new leader needs, and forget the requests of the previous one."""
         self._probe_ids.clear()
         self.follower.set_planner_progress(PhaseProgress(-1, 0))
-        yield HoldingUpdate(self.start_item, self.stop_item)
+        yield OwnershipUpdate(self.start_item, self.stop_item)
         yield from self._notices
         yield from self._failure_reports.values()
         if self.stop_item is None:
@@ -186,9 +186,9 @@ class OwnerSet:
         self._has_passed_samples = False
         self._planner_progress = PhaseProgress(-1, 0)
 
-    def list_holdings(self) -> list[Holding]:
+    def describe_ownerships(self) -> list[OwnershipInfo]:
         return [
-            Holding(
+            OwnershipInfo(
                 number,
                 o.split_ids,
                 o.start_item,
@@ -207,10 +207,10 @@ class OwnerSet:
             for number in message.kept_ownership_numbers:
                 ownership = self._ownerships.get(number)
                 messages = ownership and ownership.repeat_messages(message.logged_item)
-                self._send_report(number, list(messages or [HoldingUpdate(0, 0)]))
+                self._send_report(number, list(messages or [OwnershipUpdate(0, 0)]))
 
-    def handle_message(self, message: OwnerOrder | Window | PhaseProgress) -> None:
-        if isinstance(message, OwnerOrder):
+    def handle_message(self, message: OwnerCommand | Window | PhaseProgress) -> None:
+        if isinstance(message, OwnerCommand):
             self._handle_order(message.ownership_number, message.message)
         elif isinstance(message, Window):
             # A grant after a rewind precedes the items that the same window has released.
@@ -240,7 +240,7 @@ class OwnerSet:
         for number in list(self._ownerships):
             self._end_ownership(number)
 
-    def _handle_order(self, number: int, order: Grant | Limit | PhaseEnd | AuditorEvent) -> None:
+    def _handle_order(self, number: int, order: Grant | Limit | PhaseEnd | ValidatorEvent) -> None:
         if isinstance(order, Grant) and number not in self._ownerships:
             self._ownerships[number] = granted = _Ownership(order)
             granted.pipeline = self._start_pipeline(order, partial(self._handle_outputs, number))
@@ -254,7 +254,7 @@ class OwnerSet:
         elif isinstance(order, PhaseEnd):
             ownership.follower.add_phase_end(order)
         else:
-            ownership.handle_auditor_event(order)
+            ownership.handle_validator_event(order)
         self._handle_outputs(number, [])
 
     def _handle_outputs(self, number: int, outputs: list[PipelineOutput]) -> None:

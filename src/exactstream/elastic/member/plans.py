@@ -11,8 +11,8 @@ from exactstream.elastic.messages import (
     Consumption,
     MemberPlan,
     MemberPlans,
+    PlanAck,
     PlanPreview,
-    PlanReceipt,
     PlanRequest,
     Position,
 )
@@ -125,7 +125,7 @@ class PlanQueue:
         depth: FetchDepth,
         fetcher: Fetcher,
         listener: StepListener,
-        send_request: Callable[[Consumption | PlanRequest | PlanReceipt], None],
+        send_request: Callable[[Consumption | PlanRequest | PlanAck], None],
     ) -> None:
         self.position = position
         self.fetched_step = self._planned_step = position.step
@@ -139,7 +139,7 @@ class PlanQueue:
         self._start_step = position.step
         self._consumption = Consumption(position.step, position.step + 1)
         self._end: Position | None = None
-        self._receipt_steps: set[int] = set()
+        self._ack_steps: set[int] = set()
         self._taken_count = 0
         self._take_time: float | None = None
         self._report_time = -math.inf
@@ -168,9 +168,9 @@ class PlanQueue:
         self._end = message.end or self._end
         self._pass_steps()
 
-    def add_receipt_request(self, stop_step: int) -> None:
-        self._receipt_steps.add(stop_step)
-        self._send_receipts()
+    def add_ack_request(self, stop_step: int) -> None:
+        self._ack_steps.add(stop_step)
+        self._send_acks()
 
     def record_consumption(self, position: Position, now: float) -> None:
         """The consumer has taken the steps before `position`."""
@@ -241,14 +241,14 @@ class PlanQueue:
         if self._end and not self._fetches:
             self.has_ended = True
             self._listener.end_steps(self._end)
-        self._send_receipts()
+        self._send_acks()
         self._request_plans()
 
-    def _send_receipts(self) -> None:
-        for stop_step in sorted(self._receipt_steps):
+    def _send_acks(self) -> None:
+        for stop_step in sorted(self._ack_steps):
             if self.has_ended or stop_step <= self.fetched_step:
-                self._receipt_steps.remove(stop_step)
-                self._send_request(PlanReceipt(stop_step))
+                self._ack_steps.remove(stop_step)
+                self._send_request(PlanAck(stop_step))
 
     def _request_plans(self) -> None:
         if self.fetched_step == self._start_step:  # The first plan comes without a request.

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 
 from exactstream.elastic.member.links import CoordinatorLinks
-from exactstream.elastic.messages import Holding, Ping, ServerHeartbeat
+from exactstream.elastic.messages import OwnershipInfo, Ping, ServerHeartbeat
 from exactstream.errors import CoordinationError
 
 _HEARTBEAT_SECONDS = 0.4
@@ -43,20 +43,22 @@ class SplitServer:
             finish(error)
 
     def check_timers(
-        self, list_holdings: Callable[[], list[Holding]], ping: Ping, now: float
+        self, describe_ownerships: Callable[[], list[OwnershipInfo]], ping: Ping, now: float
     ) -> None:
         coordinators, silent_seconds = self._coordinators, now - self.receive_time
         if not self._finish or now < self._heartbeat_time + _HEARTBEAT_SECONDS:
             return
-        self._heartbeat_time, holdings = now, list_holdings()
-        coordinators.broadcast_message(ServerHeartbeat(self._weight, self.lineage_id, holdings))
+        self._heartbeat_time, ownership_infos = now, describe_ownerships()
+        coordinators.broadcast_message(
+            ServerHeartbeat(self._weight, self.lineage_id, ownership_infos)
+        )
         leader = coordinators.links.get(coordinators.leader_id)
         if leader:
             leader.send_ping(ping, now)
         coordinators.set_search(None if leader and silent_seconds < _SEARCH_SECONDS else "")
         if coordinators.hello.is_departing:
             self._departure_time = min(self._departure_time, now)
-            if not (holdings and leader) or now > self._departure_time + _DEPARTURE_SECONDS:
+            if not (ownership_infos and leader) or now > self._departure_time + _DEPARTURE_SECONDS:
                 self.finish(None)
         elif silent_seconds > self._timeout_seconds:
             self.finish(

@@ -108,12 +108,12 @@ class _Poller:
                     self._start_task(self._verify_address(address, self._check_times))
         self._is_listing, self._listing_time = False, time.monotonic()
         self._next_listing_time = self._listing_time + self._backoff.take_interval()
-        self._announce_change()
+        self._notify_change()
 
     async def _verify_address(self, address: Address, check_times: dict[str, float]) -> None:
         if await asyncio.wrap_future(self._threads.submit_task(partial(self._has_marker, address))):
             del check_times[address.token]
-            self._announce_change()
+            self._notify_change()
         else:
             check_times[address.token] = time.monotonic() + _MARKER_RETRY_SECONDS
 
@@ -124,7 +124,7 @@ class _Poller:
                 return True
         return False
 
-    def _announce_change(self) -> None:
+    def _notify_change(self) -> None:
         self._changed.set()
         self._changed = asyncio.Event()
 

@@ -33,7 +33,7 @@ from exactstream.index.shuffled.tombstones import (
 )
 from exactstream.order.row_ranges import RowRanges
 from exactstream.storage import Location, StorageOptions, Store, open_store
-from exactstream.storage.unlisted_objects import clean_remnants
+from exactstream.storage.unlisted_objects import clean_unlisted_objects
 from exactstream.threads import map_requests
 
 _CONCURRENT_OBJECT_COUNT = 4  # Of those that are whole in a temporary file.
@@ -168,7 +168,7 @@ def erase_content(
     limit = threading.Semaphore(_CONCURRENT_OBJECT_COUNT)
     erase_object = partial(_erase_object, store, options, targets, limit)
     tasks.run_tasks(erase_object, sorted(names), _count_threads(store))
-    clean_remnants(store, prefixes)  # No earlier upload can then complete after the read-back.
+    clean_unlisted_objects(store, prefixes)  # No earlier upload can follow the read-back.
     names |= erase_copied_rows(store, options, manifests, names)
     # Only a finished build knows which rows a sidecar holds.
     sidecar_names = delete_unused_sidecars(store, options)
@@ -208,5 +208,5 @@ def inherit_tombstones(
             check_common_files(table.files + table.absent_files, other.files + other.absent_files)
     log.update_state(lambda own_state: add_tombstones(store, own_state, added, state.erased_paths))
     write_mirrors(store, log.state)
-    clean_remnants(store, _find_objects(load_group_manifests(store, options), added))
+    clean_unlisted_objects(store, _find_objects(load_group_manifests(store, options), added))
     erase_copied_rows(store, options)

@@ -58,7 +58,7 @@ class _Build(NamedTuple):
         return {file.file_id: file.row_count for file in self.files}
 
 
-class _Suspects(NamedTuple):
+class _CandidateRows(NamedTuple):
     """Rows that may be versions of named rows. Unless they match one, any of them may be."""
 
     build: _Build
@@ -102,7 +102,7 @@ class VersionSearch:
         self._keyed_digests = list_keyed_digests(store)
         self._recorded_rows = read_tombstones(store)
         self._erased_rows = merge_tombstones(self._recorded_rows, named_rows)
-        self._suspects: list[_Suspects] = []
+        self._candidate_rows: list[_CandidateRows] = []
         self.equal_rows: dict[int, RowRanges] = {}
 
     def find_versions(self, rows: Tombstones, *, erases_equal_rows: bool) -> None:
@@ -136,7 +136,7 @@ class VersionSearch:
     def describe_unresolved_files(self) -> Iterator[tuple[str, str]]:
         """Yield the path and a description of each file that may keep a version of a row."""
         erased_rows = merge_tombstones(self._erased_rows, self.equal_rows)
-        for (fingerprint, files), part, is_matched in self._suspects:
+        for (fingerprint, files), part, is_matched in self._candidate_rows:
             for file, rows in subtract_file_rows([part], erased_rows):
                 build = f"the build {fingerprint}" if fingerprint else "an unfinished build"
                 finding = "has matching rows" if is_matched else "may have changed versions of them"
@@ -178,13 +178,13 @@ class VersionSearch:
             is_related = np.isin(found.file_ids, np.array(related_ids, np.uint64))
             # A row that matches a remaining row equally well may be a version of either one.
             is_ambiguous = other_strengths >= strengths
-            is_suspect = (is_equal | ~is_duplicate) & (is_related | ~is_ambiguous)
+            is_candidate = (is_equal | ~is_duplicate) & (is_related | ~is_ambiguous)
             rows = convert_to_ranges(found.group_indices(is_erased))
             self.equal_rows = merge_tombstones(self.equal_rows, rows)
             parts = select_file_rows(
-                other.files, convert_to_ranges(found.group_indices(is_suspect))
+                other.files, convert_to_ranges(found.group_indices(is_candidate))
             )
-            self._suspects += (_Suspects(other, part, True) for part in parts)
+            self._candidate_rows += (_CandidateRows(other, part, True) for part in parts)
 
     def _find_copied_files(
         self, own: _Build, named: list[FileRows], others: list[_Build]
@@ -220,8 +220,8 @@ class VersionSearch:
             )
             rows = {file.file_id: rows[file.file_id] for file in files}
         for other in others:
-            self._suspects += (
-                _Suspects(other, p, True) for p in select_file_rows(other.files, rows)
+            self._candidate_rows += (
+                _CandidateRows(other, p, True) for p in select_file_rows(other.files, rows)
             )
         return rows
 
@@ -250,7 +250,7 @@ class VersionSearch:
         related = _select_related(unmatched, added, self._moves, lambda move: not move.is_tracked)
         gone = self._select_keyed(select_rows_after(own.files, other.map_row_counts()))
         parts = self._select_unmatched(subtract_file_rows(related, self._erased_rows), gone)
-        self._suspects += (_Suspects(other, part, False) for part in parts)
+        self._candidate_rows += (_CandidateRows(other, part, False) for part in parts)
 
     def _select_unmatched(self, parts: list[FileRows], others: list[FileRows]) -> list[FileRows]:
         """Return those of `parts` that have a row which matches none of `others`."""
@@ -272,7 +272,9 @@ class VersionSearch:
             if any({part.file.file_id, f.file_id} in self._equivalent_ids for f, _ in related):
                 continue
             if related and not (erases_equal_rows and self._compare_copies(part, related)):
-                self._suspects += (_Suspects(other, suspect, False) for suspect in related)
+                self._candidate_rows += (
+                    _CandidateRows(other, suspect, False) for suspect in related
+                )
             related_ids = {file.file_id for file, _ in related}
             unrelated |= {
                 c.file.file_id: c for c in candidates if c.file.file_id not in related_ids
@@ -314,7 +316,7 @@ class VersionSearch:
             has_keys = len(self._select_keyed(sources)) == len(sources)
             files = (f for f in other.files if not (has_keys and f.digest in self._keyed_digests))
             parts = select_rows_after(filter(may_be_version, files), named_counts)
-            self._suspects += (_Suspects(other, part, False) for part in parts)
+            self._candidate_rows += (_CandidateRows(other, part, False) for part in parts)
 
     def _iterate_digests(self, parts: Iterable[FileRows]) -> Iterator[tuple[int, int, int]]:
         """Yield the digest, the file ID and the index of each row that a copy holds."""
@@ -334,14 +336,14 @@ class VersionSearch:
         stored = list(self._iterate_digests(named))
         if len({row[1:] for row in stored}) < sum(part.rows.row_count for part in named):
             # No copy has the content to compare, as in a repeated takedown.
-            self._suspects += (_Suspects(other, part, False) for part in candidates)
+            self._candidate_rows += (_CandidateRows(other, part, False) for part in candidates)
             return
         digests, found = {row[0] for row in stored}, defaultdict[int, set[int]](set)
         for digest, file_id, row_index in self._iterate_digests(candidates):
             if digest in digests:
                 found[file_id].add(row_index)
         parts = select_file_rows(other.files, convert_to_ranges(found))
-        self._suspects += (_Suspects(other, part, True) for part in parts)
+        self._candidate_rows += (_CandidateRows(other, part, True) for part in parts)
 
     def _compare_copies(self, named: FileRows, related: list[FileRows]) -> bool:
         """Add to `equal_rows`, and return whether all of `named` were found, without duplicates."""

@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from exactstream.order.buffers import EXCLUDED, LENGTH, STATUS, RowResults
+from exactstream.order.buffers import EXCLUDED, LENGTH, STATUS, QueueUpdate
 from exactstream.order.packing.row_selection import select_rows
 from exactstream.order.packing.sequences import PackedSequences
 from exactstream.order.packing.token_buffer import TokenBuffer
@@ -123,7 +123,7 @@ class BestFitBuffer(TokenBuffer):
         return filtered_count
 
     def _place_rows(
-        self, results: RowResults, records: IntArray, parts: dict[int, RowPart]
+        self, results: QueueUpdate, records: IntArray, parts: dict[int, RowPart]
     ) -> None:
         offsets = sorted(
             offset

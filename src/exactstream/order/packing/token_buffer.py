@@ -12,8 +12,8 @@ from exactstream.order.buffers import (
     ROW_ID,
     STATUS,
     VALUE_INDEX,
+    QueueUpdate,
     ResultBuffer,
-    RowResults,
     TakenItems,
 )
 from exactstream.order.frozen.whole_rows_v4 import compute_padding
@@ -61,7 +61,7 @@ class TokenBuffer(ResultBuffer):
     def count_units(self) -> IntArray:
         return self._unit_counts - self._queues.cursors[:, TOKEN_OFFSET]
 
-    def add_rows(self, results: RowResults) -> None:
+    def add_rows(self, results: QueueUpdate) -> None:
         """Append results at the stop indices.
 
         Raises:
@@ -89,7 +89,7 @@ class TokenBuffer(ResultBuffer):
         return taken
 
     def _place_rows(
-        self, results: RowResults, records: IntArray, parts: dict[int, RowPart]
+        self, results: QueueUpdate, records: IntArray, parts: dict[int, RowPart]
     ) -> None:
         """Keep new rows whole. Before order version 5, one that does not fit starts an item."""
         held_counts = self.count_units()[results.queue_ids]
@@ -196,7 +196,7 @@ class TokenBuffer(ResultBuffer):
         return parts
 
     def _withhold_tokens(
-        self, results: RowResults, records: IntArray, parts: dict[int, RowPart]
+        self, results: QueueUpdate, records: IntArray, parts: dict[int, RowPart]
     ) -> None:
         """Shorten the partly skipped rows. One that had other tokens in any skip is dropped."""
         tokens = cast(TokenRows, results.values)
@@ -225,7 +225,7 @@ class TokenBuffer(ResultBuffer):
                 record[STATUS] = self._store_bad_row(create_row(offset))
 
     def _apply_parts(
-        self, results: RowResults, records: IntArray, parts: dict[int, RowPart]
+        self, results: QueueUpdate, records: IntArray, parts: dict[int, RowPart]
     ) -> None:
         """Limit divided rows to their ranges, and drop the rest of a row that has changed."""
         tokens, sources = cast(TokenRows, results.values), self._list_sources(results)
@@ -244,7 +244,7 @@ class TokenBuffer(ResultBuffer):
             records[offset, _CHECKSUM] = checksums[key]
             self._apply_part(results, offset, records[offset], part)
 
-    def _apply_part(self, results: RowResults, offset: int, record: Any, part: RowPart) -> None:
+    def _apply_part(self, results: QueueUpdate, offset: int, record: Any, part: RowPart) -> None:
         row_id, length, status, checksum = record[[ROW_ID, LENGTH, STATUS, _CHECKSUM]].tolist()
         if not status and part.matches_row(length, checksum):
             record[_FIRST_TOKEN], record[LENGTH] = part.start, (part.stop or length) - part.start

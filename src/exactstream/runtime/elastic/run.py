@@ -41,7 +41,7 @@ from exactstream.transform.call_monitor import CallMonitor
 
 _FETCHED_SHARE = 1 / 8  # Of `max_bytes`, for the batches that the consumer has not taken.
 _MONITOR_SECONDS = 1.0
-_ERROR_LEAVE_SECONDS = 0.5  # The timeout for the dismissal of a worker that has failed.
+_ERROR_LEAVE_SECONDS = 0.5  # The timeout for the `LeaveAck` of a worker that has failed.
 _SESSION_CLOSE_SECONDS = 5.0
 _STANDBY_DELAY_SECONDS = 5.0
 
@@ -211,12 +211,12 @@ class ElasticRun(BaseRun):
         group = self.group
         return self.is_stop_requested or bool(group and group.stop_participant.is_stopping)
 
-    def _announce_closing(self, active_error: BaseException | None) -> None:
+    def _notify_closing(self, active_error: BaseException | None) -> None:
         if self._original_check:
             self._original_check.is_cancelled = True
 
     def _stop_threads(self, error: BaseException | None, release_seconds: float | None) -> None:
-        dismissed, closed = threading.Event(), threading.Event()
+        released, closed = threading.Event(), threading.Event()
         seconds = _ERROR_LEAVE_SECONDS if error else release_seconds or self._context.peer_seconds
         description = ErrorDescription.from_error(error) if error else None
 
@@ -226,8 +226,8 @@ class ElasticRun(BaseRun):
 
         with closing(self.saver), self._cleanup:
             try:
-                self._network.call_soon(self._session.leave, description, dismissed.set)
-                dismissed.wait(seconds)
+                self._network.call_soon(self._session.leave, description, released.set)
+                released.wait(seconds)
             finally:
                 self._network.call_soon(close_session)
                 closed.wait(_SESSION_CLOSE_SECONDS)

@@ -1,7 +1,7 @@
 """Passes the error of a `Loader` constructor to the other workers of the launch.
 
 The failed worker joins the run like any other, with its error in place of its settings, and the
-coordinator aborts the run. `late_arrival` covers the workers that join too late for that.
+coordinator aborts the run. `failure_check` covers the workers that join too late for that.
 """
 
 import logging
@@ -21,7 +21,7 @@ from exactstream.coordination.transport.network import NetworkThread
 from exactstream.errors import ConfigurationError
 from exactstream.options import LoaderOptions
 from exactstream.runtime.configuration import Topology
-from exactstream.runtime.launch.late_arrival import launch_counter
+from exactstream.runtime.launch.failure_check import launch_counter
 from exactstream.runtime.launch.setup import choose_rendezvous
 from exactstream.storage import Location, open_store
 from exactstream.validation import check_type

@@ -30,7 +30,7 @@ from exactstream.pipeline.step_queue import ResumeBlocks
 from exactstream.runtime.activity_meter import ActivityMeter
 from exactstream.runtime.balance import warn_about_idle_ranks
 from exactstream.runtime.base_run import BaseRun
-from exactstream.runtime.launch.late_arrival import LateArrivalCheck
+from exactstream.runtime.launch.failure_check import LaunchFailureCheck
 from exactstream.runtime.launch.replaced_indexes import select_indexes
 from exactstream.runtime.launch.setup import (
     create_rendezvous,
@@ -110,7 +110,7 @@ class Run(BaseRun):
         if run_log and previous_run and previous_run._run_log:
             run_log.set_predecessor(previous_run._run_log)
         self._run_log: RunLog | None = run_log
-        arrival = LateArrivalCheck(resources, settings, rendezvous, self.lifecycle)
+        arrival = LaunchFailureCheck(resources, settings, rendezvous, self.lifecycle)
         self._network = NetworkThread(
             settings,
             topology.worker,
@@ -175,8 +175,8 @@ class Run(BaseRun):
     def _is_stopping(self) -> bool:
         return self._network.session.stop_participant.is_stopping
 
-    def _announce_closing(self, active_error: BaseException | None) -> None:
-        self._network.announce_closing(is_failing=isinstance(active_error, Exception))
+    def _notify_closing(self, active_error: BaseException | None) -> None:
+        self._network.notify_closing(is_failing=isinstance(active_error, Exception))
         if self.delivery.original_check:
             self.delivery.original_check.is_cancelled = True
 

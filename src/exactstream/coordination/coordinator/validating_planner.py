@@ -3,13 +3,13 @@
 import logging
 from collections.abc import Callable
 
-from exactstream.coordination.coordinator.auditor import TransformAuditor
+from exactstream.coordination.coordinator.validator import RunValidator
 from exactstream.order.events import (
-    AuditEvent,
     PlannerEvent,
     PrefetchFailure,
     SequencerEvent,
     SummaryRequest,
+    ValidationReport,
 )
 from exactstream.order.phase_planner import Planner
 from exactstream.order.state import JobSettings, JobState
@@ -19,8 +19,8 @@ from exactstream.step_log.reports import LoggedPhase
 logger = logging.getLogger(__name__)
 
 
-class AuditedPlanner(Planner):
-    """Passes each `AuditEvent` to `auditor`, and starts no phase while a probe is unanswered."""
+class ValidatingPlanner(Planner):
+    """Passes each `ValidationReport` to `validator`, and starts no phase during a probe."""
 
     def __init__(
         self,
@@ -32,7 +32,7 @@ class AuditedPlanner(Planner):
         get_host_name: Callable[[int], str] = lambda _: "",
     ) -> None:
         super().__init__(settings, state, world_size, send_event, replica_count)
-        self.auditor = TransformAuditor(
+        self.validator = RunValidator(
             settings, state, world_size, self._worker_count, send_event, get_host_name
         )
         self.prefetch_failures: dict[int, PrefetchFailure] = {}  # By worker.
@@ -40,17 +40,17 @@ class AuditedPlanner(Planner):
         self._requests: list[SummaryRequest] = []  # Of the current phase.
 
     def handle_event(self, worker: int, event: SequencerEvent) -> None:
-        self.auditor.add_worker(worker)
-        if isinstance(event, AuditEvent):
-            self.auditor.handle_event(worker, event)
+        self.validator.add_worker(worker)
+        if isinstance(event, ValidationReport):
+            self.validator.handle_event(worker, event)
         elif isinstance(event, PrefetchFailure):
             self.prefetch_failures[worker] = event
         super().handle_event(worker, event)
 
     def list_awaited_workers(self) -> list[int]:
         if super()._can_rebalance():
-            return self.auditor.list_awaited_workers()
-        return self.auditor.router.resolve_awaited_workers(super().list_awaited_workers())
+            return self.validator.list_awaited_workers()
+        return self.validator.router.resolve_awaited_workers(super().list_awaited_workers())
 
     def _broadcast_event(self, event: PlannerEvent) -> None:
         if isinstance(event, SummaryRequest):
@@ -61,7 +61,7 @@ class AuditedPlanner(Planner):
         self.record_phase(LoggedPhase(self.phase_index + 1, tuple(self._requests), *transition))
         active_indices, self._requests = self._schedule.shares, []
         super()._change_phase(transition)
-        self.auditor.follow_phase(transition.phase)
+        self.validator.follow_phase(transition.phase)
         sources = transition.phase.sources
         for index in (index for index in active_indices if sources[index].is_finished):
             logger.log(
@@ -73,4 +73,4 @@ class AuditedPlanner(Planner):
             )
 
     def _can_rebalance(self) -> bool:
-        return super()._can_rebalance() and self.auditor.is_idle
+        return super()._can_rebalance() and self.validator.is_idle

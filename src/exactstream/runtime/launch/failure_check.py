@@ -16,7 +16,7 @@ from exactstream.runtime.resources import LoaderResources
 launch_counter = itertools.count()  # Advances with each launch that this process takes part in.
 
 
-class LateArrivalCheck:
+class LaunchFailureCheck:
     def __init__(
         self,
         resources: LoaderResources,

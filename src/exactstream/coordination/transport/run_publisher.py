@@ -27,7 +27,7 @@ _PROBE_INTERVAL_SECONDS = 0.1
 _EXPIRY_MILLISECONDS = 24 * 3600 * 1000
 
 
-class Announcer:
+class RunAddressPublisher:
     """Publishes the address of rank 0's coordinator.
 
     Works in a thread of its own, from which it calls both callbacks.
@@ -57,12 +57,12 @@ class Announcer:
         self._thread = DaemonThreadPool(1, "rendezvous")
         self._group_thread = DaemonThreadPool(1, "process-group")
 
-    def start_announcing(self, port: int | None, token: str) -> Future[None]:
+    def start_publishing(self, port: int | None, token: str) -> Future[None]:
         """Return a future that fails if publishing fails, or if a live run does not end in time.
 
         `port` is None for a single worker that cannot listen, and so publishes nothing.
         """
-        return self._thread.submit_task(partial(self._announce_address, port, token))
+        return self._thread.submit_task(partial(self._run_publisher, port, token))
 
     def handle_start(self) -> None:
         """Stop watching other launches, and delete the addresses that the start made obsolete."""
@@ -78,7 +78,7 @@ class Announcer:
         self._thread.submit_task(self._thread.close)
         return future
 
-    def _announce_address(self, port: int | None, token: str) -> None:
+    def _run_publisher(self, port: int | None, token: str) -> None:
         reader_store = None if self._rendezvous.in_checkpoints else self._rendezvous.in_store
         if reader_store:
             self._refuse_concurrent_reader(reader_store)

@@ -14,15 +14,15 @@ from exactstream.coordination.coordinator.failure_router import FailureRouter
 from exactstream.errors import TooManyBadRowsError, TransformError
 from exactstream.order.events import (
     AcceptedRow,
-    AuditEvent,
-    AuditorEvent,
-    BadRowSurge,
+    BadRowRateExceeded,
     FailureReport,
     ListedErrorType,
     ProbeFailure,
     ProbeReport,
     ProbeRequest,
     RangeEvent,
+    ValidationReport,
+    ValidatorEvent,
 )
 from exactstream.order.phase_planner import check_bad_row_count
 from exactstream.order.state import (
@@ -30,13 +30,13 @@ from exactstream.order.state import (
     JobSettings,
     JobState,
     Phase,
-    RowOutcome,
+    ProbeResult,
     list_required_sources,
 )
 from exactstream.transform.failure_rate import RateTest
 
 _MAX_RATE_WORKER_COUNT = 32
-_SURGING_WORKER_FRACTION = 0.25
+_EXCEEDING_WORKER_FRACTION = 0.25
 # Up to this many sources have full samples, which one worker reads. Any more share the same total.
 _FULL_SAMPLE_COUNT = 8
 _MIN_SAMPLE_ROW_COUNT = 4
@@ -46,7 +46,7 @@ _WORKER_REMEDY = "Give all workers the same transform, environment, files and li
 
 class _SampleResult(NamedTuple):
     origin: str  # For example, "on rank 3".
-    outcomes: list[RowOutcome]
+    outcomes: list[ProbeResult]
 
 
 class Probe(NamedTuple):
@@ -56,7 +56,7 @@ class Probe(NamedTuple):
     handle_report: Callable[[int, ProbeReport], None]
 
 
-class Auditor(ABC):
+class TransformValidator(ABC):
     """Has workers evaluate chosen rows, and raises if the outcomes show that rows would be lost.
 
     It performs no I/O and reclassifies no row. Checkpoints and the ends of epochs wait until it
@@ -91,7 +91,7 @@ class Auditor(ABC):
         # By source, the epochs whose rate test waits for the comparison with a checkpoint's sample,
         # which names a changed transform as the cause.
         self._deferred_rate_tests: dict[str, list[int]] = {}
-        self._surging_workers: defaultdict[str, set[int]] = defaultdict(set)
+        self._exceeding_workers: defaultdict[str, set[int]] = defaultdict(set)
         self._rate_request_counts: dict[str, int] = {}
         # By source name: the epoch, position count and bad-row count at the last checkpoint.
         self._checked_counts = {
@@ -110,7 +110,7 @@ class Auditor(ABC):
     def list_awaited_workers(self) -> list[int]:
         return sorted({worker for worker, _ in self._pending.values()})
 
-    def handle_event(self, worker: int, event: AuditEvent) -> None:
+    def handle_event(self, worker: int, event: ValidationReport) -> None:
         """Process one event. An exception ends the run on every rank."""
         if isinstance(event, ProbeReport) and event.request_id in self._pending:
             self._take_probe(event.request_id).handle_report(worker, event)
@@ -125,12 +125,12 @@ class Auditor(ABC):
             self.router.forward_range_event(worker, event)
         elif isinstance(event, ListedErrorType):
             self.listed_error_types.add(event.qualified_name)
-        elif isinstance(event, BadRowSurge):
+        elif isinstance(event, BadRowRateExceeded):
             source = self._sources[event.source].settings
             check_bad_row_count(self._settings, source, event.epoch, event.min_bad_row_count)
-            self._surging_workers[event.source].add(self._get_rank(worker))
-            min_count = _SURGING_WORKER_FRACTION * min(self._count_ranks(), self._split_count)
-            if len(self._surging_workers[event.source]) >= min_count:
+            self._exceeding_workers[event.source].add(self._get_rank(worker))
+            min_count = _EXCEEDING_WORKER_FRACTION * min(self._count_ranks(), self._split_count)
+            if len(self._exceeding_workers[event.source]) >= min_count:
                 self._start_rate_test(event.source, event.epoch)
         elif isinstance(event, AcceptedRow):
             self._accepted_row_ids.setdefault(event.source, event.row_id)
@@ -260,7 +260,7 @@ class Auditor(ABC):
             raise TransformError(f"{difference}. {remedy}.\n{report.example}".rstrip())
 
     def _start_rate_test(self, source: str, epoch: int) -> None:
-        self._surging_workers[source].clear()
+        self._exceeding_workers[source].clear()
         if source in self._deferred_rate_tests:
             self._deferred_rate_tests[source].append(epoch)
         elif not self._rate_request_counts.get(source):
@@ -298,8 +298,8 @@ class Auditor(ABC):
             self._continue_rate_test(source, epoch, test)
 
 
-class TransformAuditor(Auditor):
-    """Audits the fixed workers of a static run. `AuditedPlanner` passes it their events."""
+class RunValidator(TransformValidator):
+    """Checks the fixed workers of a static run. `ValidatingPlanner` passes it their events."""
 
     def __init__(
         self,
@@ -307,7 +307,7 @@ class TransformAuditor(Auditor):
         state: JobState,
         world_size: int,
         worker_count: int,
-        send_event: Callable[[int, AuditorEvent], None],
+        send_event: Callable[[int, ValidatorEvent], None],
         get_host_name: Callable[[int], str],
     ) -> None:
         super().__init__(settings, state)
@@ -409,7 +409,7 @@ def _describe_difference(
     return None
 
 
-def _have_same_result(first: RowOutcome, second: RowOutcome, result_name: str) -> bool:
+def _have_same_result(first: ProbeResult, second: ProbeResult, result_name: str) -> bool:
     if result_name == _TOKEN_RESULT_NAME:
         return first.has_same_tokens(second)
     return first.digest == second.digest

@@ -12,8 +12,8 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator
 
-from exactstream.elastic.coordinator.capacities import Capacities
-from exactstream.elastic.coordinator.ownerships import Deal, Ownership, OwnershipTable
+from exactstream.elastic.coordinator.capacities import CapacityEstimator
+from exactstream.elastic.coordinator.ownerships import Ownership, OwnershipTable, SplitAssignment
 from exactstream.elastic.coordinator.workers import Worker
 from exactstream.elastic.messages import OwnerFailure
 from exactstream.step_log.log import StepLog
@@ -29,8 +29,8 @@ _REBALANCED_SHARE = 1 / 32  # Of the splits, each time. Each costs a request per
 logger = logging.getLogger(__name__)
 
 
-class Dealer:
-    """Limits ownerships, and deals the gaps that this leaves."""
+class SplitAssigner:
+    """Limits ownerships, and assigns the gaps that this leaves."""
 
     def __init__(self, table: OwnershipTable, log: StepLog) -> None:
         self.servers: dict[Worker, None] = {}  # They outlast groups.
@@ -38,12 +38,12 @@ class Dealer:
         self._table = table
         self._log = log
         self._members: list[Worker] = []  # Those of the last group.
-        self._capacities = Capacities()
+        self._capacities = CapacityEstimator()
         self._failed_workers: set[Worker] = set()
         self._absent_workers: set[Worker] = set()  # Members that a starting group lacks.
         self._failure_counts: Counter[int] = Counter()  # By split ID.
         self._final_failures: dict[int, OwnerFailure] = {}  # By ownership number.
-        self._deal_time = self._sample_time = self._rebalance_time = 0.0
+        self._assign_time = self._sample_time = self._rebalance_time = 0.0
 
     def start_group(self, members: list[Worker], now: float) -> None:
         """Revoke the ownerships of other workers, and of those that have missed a `GroupStart`."""
@@ -52,7 +52,7 @@ class Dealer:
             if worker not in following and worker not in self.servers:
                 self._table.revoke_worker(worker)
         self._members = members
-        self._deal_time, self._rebalance_time = now, now + _REBALANCE_SECONDS
+        self._assign_time, self._rebalance_time = now, now + _REBALANCE_SECONDS
         self._failed_workers.clear()
         self._failure_counts.clear()
 
@@ -66,7 +66,7 @@ class Dealer:
         for worker in self._members:
             if worker in self._absent_workers:
                 self._table.revoke_worker(worker)
-                self._deal_time = now
+                self._assign_time = now
 
     def end_expectation(self) -> None:
         self._absent_workers = set()
@@ -81,7 +81,7 @@ class Dealer:
         self.servers.pop(worker, None)
         if self._table.list_ownerships(worker):
             self._table.revoke_worker(worker)
-            self._deal_time = now + _LOSS_DELAY_SECONDS
+            self._assign_time = now + _LOSS_DELAY_SECONDS
 
     def exclude_worker(self, worker: Worker) -> None:
         """It gets no splits for the rest of the group."""
@@ -151,16 +151,18 @@ class Dealer:
             self._has_new_server &= not is_forced
             table.limit_surplus(workers, capacities, head_item, max_count)
 
-    def deal_gaps(self, needed_item: int, now: float, *, is_awaited: bool) -> list[Deal]:
-        if now < self._deal_time or not self._table.unchecked_splits:
+    def assign_gaps(
+        self, needed_item: int, now: float, *, is_awaited: bool
+    ) -> list[SplitAssignment]:
+        if now < self._assign_time or not self._table.unchecked_splits:
             return []
         members, capacities = self._members, self._list_capacities()
         is_cut_off = sum(w.is_connected for w in members) < _MIN_REMAINING_SHARE * len(members)
         is_ending = any(w.is_closing and not w.hello.is_departing for w in members)
         if is_cut_off or not capacities or (is_ending and not is_awaited):
-            self._deal_time = now + _LOSS_DELAY_SECONDS
+            self._assign_time = now + _LOSS_DELAY_SECONDS
             return []
-        return list(self._table.deal_gaps(needed_item, capacities))
+        return list(self._table.assign_gaps(needed_item, capacities))
 
     def _iterate_usable_workers(self) -> Iterator[Worker]:
         workers = itertools.chain(self._members, self.servers)

@@ -3,9 +3,9 @@
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-from exactstream.coordination.coordinator.auditor import Auditor, Probe
 from exactstream.coordination.coordinator.failure_router import FailureRouter
-from exactstream.order.events import AuditEvent, AuditorEvent, ProbeRequest
+from exactstream.coordination.coordinator.validator import Probe, TransformValidator
+from exactstream.order.events import ProbeRequest, ValidationReport, ValidatorEvent
 from exactstream.order.state import JobSettings, JobState
 
 _NO_OWNER = -1  # Its probes wait for the next ownership.
@@ -31,7 +31,7 @@ class _OwnerRouter(FailureRouter):
         self,
         owners: dict[int, _Owner],
         request_ids: Iterator[int],
-        send_event: Callable[[int, AuditorEvent], None],
+        send_event: Callable[[int, ValidatorEvent], None],
     ) -> None:
         super().__init__(
             0,
@@ -71,7 +71,7 @@ class _OwnerRouter(FailureRouter):
         return reporter if verifier is None and not self._is_changing else verifier
 
 
-class GroupAuditor(Auditor):
+class GroupValidator(TransformValidator):
     """Each worker process passes the samples once, through any of its ownerships.
 
     An exception of any method ends the launch, unless it concerns a worker that `can_fail_alone`.
@@ -81,7 +81,7 @@ class GroupAuditor(Auditor):
     """
 
     def __init__(
-        self, job: JobSettings, state: JobState, send_event: Callable[[int, AuditorEvent], None]
+        self, job: JobSettings, state: JobState, send_event: Callable[[int, ValidatorEvent], None]
     ) -> None:
         super().__init__(job, state)
         self.checked_worker_ids: set[int] = set()
@@ -158,7 +158,7 @@ class GroupAuditor(Auditor):
             else:
                 self._probe_first_worker(probe)
 
-    def handle_event(self, worker: int, event: AuditEvent) -> None:
+    def handle_event(self, worker: int, event: ValidationReport) -> None:
         if worker in self._owners:
             super().handle_event(worker, event)
 

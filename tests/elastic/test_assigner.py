@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from exactstream.elastic.coordinator.dealer import Dealer
+from exactstream.elastic.coordinator.assigner import SplitAssigner
 from exactstream.elastic.coordinator.ownerships import Ownership, OwnershipTable
 from exactstream.elastic.coordinator.workers import Worker
 from exactstream.elastic.messages import GroupJoin, Hello
@@ -15,12 +15,12 @@ from exactstream.order.events import Progress
 
 
 class Job:
-    """A dealer whose owners report as the test says."""
+    """An assigner whose owners report as the test says."""
 
     def __init__(self, split_count, worker_count):
         self.log = SimpleNamespace(split_count=split_count, head_item=1, end_item=None)
         self.table = OwnershipTable(split_count, lambda *_: None)
-        self.dealer = Dealer(self.table, self.log)
+        self.assigner = SplitAssigner(self.table, self.log)
         self.now = 0.0
         self.grant_count = 0
         self._worker_ids = itertools.count()
@@ -39,13 +39,13 @@ class Job:
         self.workers = workers
         for worker in workers:
             worker.join = self._join
-        self.dealer.start_group(workers, self.now)
+        self.assigner.start_group(workers, self.now)
         for worker in workers:
             worker.join = None
-        self.deal_gaps()
+        self.assign_gaps()
 
-    def deal_gaps(self):
-        for deal in self.dealer.deal_gaps(0, self.now, is_awaited=False):
+    def assign_gaps(self):
+        for deal in self.assigner.assign_gaps(0, self.now, is_awaited=False):
             self.grant_count += 1
             split_ids = np.array(deal.split_ids)
             ownership = Ownership(
@@ -63,8 +63,8 @@ class Job:
                 ownership.progress = Progress(0, get_round(ownership.worker))
                 ownership.reported_item = self.log.head_item
             is_awaited = get_round is not None
-            self.dealer.rebalance_splits(self.now, has_lead=not is_awaited, is_awaited=is_awaited)
-            self.deal_gaps()
+            self.assigner.rebalance_splits(self.now, has_lead=not is_awaited, is_awaited=is_awaited)
+            self.assign_gaps()
 
     def list_splits(self, worker):
         owned = (o for o in self.table.list_ownerships(worker) if o.stop_item is None)
