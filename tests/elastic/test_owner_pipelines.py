@@ -15,13 +15,14 @@ from exactstream import (
     BalanceOptions,
     ElasticBatchSize,
     LoaderOptions,
+    PackingOptions,
     PrefetchOptions,
     StorageOptions,
     TransformFactory,
     TransformOptions,
     build_index,
 )
-from exactstream.errors import DataError, StorageError, TransformError
+from exactstream.errors import BadRowError, DataError, StorageError, TransformError
 from exactstream.storage import open_store
 from tests.reading.test_outages import INDEX_READS, RETRY_TIMEOUT_SECONDS, inject_outage
 from tests.storage.test_timeouts import SHORT_TIMEOUTS
@@ -209,3 +210,24 @@ def test_ownership_beyond_its_own_prefetch_answers_the_samples(create_job):
     job.join_group(workers)
     wait_until(workers[1].loader._backend.run.owners.describe_ownerships)
     wait_until(lambda: calls[1], 30)
+
+
+def test_dropped_items_that_differ_from_the_step_log_end_the_launch(create_job):
+    """`dropped_row_ids` would otherwise name the rows of the other transform."""
+    bad_ids = set()
+
+    def check_row(row):
+        if row["id"] in bad_ids:
+            raise BadRowError("rejected")
+        return [row["id"]] * 3
+
+    def train():
+        job.join_group(job.start_workers(1), 0)
+        return list(job.members[0].loader)[-1].dropped_row_ids
+
+    in_trainer = choose_processes(check_row, process_count=0)
+    job = create_job(packing=PackingOptions(8, None), drop_last=True, **in_trainer)
+    bad_ids.add(train()[-1])
+    job.close()
+    with pytest.raises(TransformError, match="differs from the step log"):
+        train()

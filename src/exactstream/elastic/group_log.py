@@ -172,11 +172,13 @@ class GroupLog(LogUser):
         if self._writer:
             self._last = self._writer.records.last
             self._segment_summary = self._writer.segment_summary
-        if last_run_number >= self._next_number or (has_survivor and not self._launch_run_number):
+        if last_run_number >= self._next_number or (
+            last_run_number and not self._launch_run_number
+        ):
             self._find_log_end()
         has_conflicted = False
         while True:
-            self._check_request(step, has_survivor)
+            self._check_request(step, last_run_number)
             self._refresh_point()
             try:
                 self._check_join(step, has_survivor, last_run_number)
@@ -281,11 +283,11 @@ class GroupLog(LogUser):
         if last and last.number >= self._next_number:
             self._advance_to_record(last)
 
-    def _check_request(self, step: int, has_survivor: bool) -> None:
+    def _check_request(self, step: int, last_run_number: int) -> None:
         """A worker that joins a live launch may have loaded an earlier model first."""
         if self._requested_id is None:
             return
-        if self._fence.start and (has_survivor or step > _find_first_step(self._entry)):
+        if self._fence.start and (last_run_number or step > _find_first_step(self._entry)):
             self._requested_id = None
             raise GroupError("the group continues the launch, and not the loaded state")
         check_rollback_holds(self.store, self._last, self._entry)
@@ -321,7 +323,7 @@ class GroupLog(LogUser):
     def _check_join(self, step: int, has_survivor: bool, last_run_number: int) -> None:
         if last_run_number >= self._next_number:
             raise create_location_error(self.store, last_run_number)
-        if has_survivor and not 0 < self._launch_run_number <= last_run_number:
+        if last_run_number and not 0 < self._launch_run_number <= last_run_number:
             if self._fence.start:
                 raise self._fence.create_error(self._fence.start)
             raise create_location_error(self.store, last_run_number)

@@ -92,8 +92,13 @@ class GroupJoin(Message, frozen=True):
     step: int
     position: ModelPosition | None
     timeout_seconds: float
-    last_run_number: int  # Of its last group. Above 0, it is a survivor.
+    last_run_number: int  # Of its last `GroupStart`, which may have come after its join had ended.
     ownership_infos: list[OwnershipInfo]
+    is_new: bool = False  # Whether none of its joins has succeeded.
+
+    @property
+    def is_survivor(self) -> bool:
+        return self.last_run_number > 0 and not self.is_new
 
 
 class JoinCancel(Message, frozen=True):

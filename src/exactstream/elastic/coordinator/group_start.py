@@ -71,7 +71,7 @@ class GroupStarter:
         return group_log.start_group(
             join.world_size,
             join.step,
-            last_run_number > 0,
+            any(other.is_survivor for _, other in self.group.joins.values()),
             last_run_number,
             self._item_number,
             lambda: len(self.group.list_waiting_workers()) < self.group.member_count,

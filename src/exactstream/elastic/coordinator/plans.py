@@ -91,6 +91,7 @@ class StepPlanner:
             bad_rows[get_owner(passed.split_id, world_size)].append(passed.row)
         dropped: defaultdict[int, dict[int, None]] = defaultdict(dict)
         if items := extent.dropped_items:
+            production.offers.select_records(items.start, items.stop)  # They must match the log.
             for slot, row_id in production.offers.list_row_ids(items.start, items.stop):
                 dropped[get_owner(slot % log.split_count, world_size)][row_id] = None
         return PlannedStep(

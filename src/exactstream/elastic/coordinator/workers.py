@@ -88,7 +88,7 @@ class PendingGroup:
 
     @property
     def last_run_number(self) -> int:
-        """The newest group that any member was in. Above 0, the group has a survivor."""
+        """The newest group that any member was in."""
         return max(join.last_run_number for _, join in self.joins.values())
 
     def list_waiting_workers(self) -> dict[int, Worker]:

@@ -98,6 +98,7 @@ class MemberSession:
         self._join: GroupJoin | None = None  # Until it has a result.
         self._join_number = self._run_number = self._item_number = 0
         self._join_time = 0.0
+        self._is_new = True
         self._server: SplitServer | None = None
         self._leave_request: tuple[LeaveRequest, Callable[[], object]] | None = None
 
@@ -127,7 +128,9 @@ class MemberSession:
         self._join_number += 1
         self._join_time, self.awaited, self.pong = now, "", Pong()
         ownership_infos = self._owners.describe_ownerships()
-        self._join = GroupJoin(self._join_number, *request, self._run_number, ownership_infos)
+        self._join = GroupJoin(
+            self._join_number, *request, self._run_number, ownership_infos, self._is_new
+        )
         self._coordinators.broadcast_message(self._join)
         if previous:
             previous.end(GroupError(f"this worker has joined group {request.group_id} since"))
@@ -358,7 +361,7 @@ class MemberSession:
             self._server.lineage_id, self._server.receive_time = start.position.lineage_id, now
         self._owners.handle_group_start(start)
         if join and membership:
-            self._join, self.awaited = None, ""
+            self._join, self.awaited, self._is_new = None, "", False
             membership.handle_start(start, self._depth, self._fetcher, now)
             coordinators.broadcast_message(JoinCancel(join.join_number), start.coordinator_id)
             coordinators.set_search(None)
