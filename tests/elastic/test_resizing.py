@@ -35,7 +35,7 @@ from tests.support.balanced_jobs import (
     tokenize_row,
 )
 from tests.support.elastic_jobs import describe_batch
-from tests.support.loader_jobs import create_corpus
+from tests.support.loader_jobs import create_corpus, wait_until
 from tests.support.skip_jobs import run_steps, skip_steps
 
 PACKED = {"packing": PACKING, "transform": tokenize_row, "options": IN_TRAINER}
@@ -352,6 +352,26 @@ def test_survivors_cannot_undo_a_rollback_or_a_newer_launch(create_job, error_ty
             next(loader)
     for members in (workers, workers[::-1]):
         assert get_errors(job.start_joins(members)) == [error_type] * 2
+
+
+def test_launch_with_exclusions_follows_a_commit_during_its_join(
+    create_job, index_location, monkeypatch
+):
+    """The coordinator process then checks the exclusions again, with the worker's indexes."""
+    job = create_job(index_location=Source(index_location, excluded_row_ids=[5, 9]))
+    job.join_group(job.start_workers(1))
+    job.train(3)
+    monkeypatch.setenv("EXACTSTREAM_RUN_ID", "newer")
+    first, second = job.start_workers(2, supersede=True)
+    keywords = {"group_id": "newer", "world_size": 2, "step": 3}
+    with ThreadPoolExecutor(1) as executor:
+        join = executor.submit(first.loader.join_group, rank=0, **keywords)
+        wait_until(lambda: first.loader._backend.run._session.awaited == "rank 1", 60)
+        job.call_members("save")
+        second.loader.join_group(rank=1, **keywords)
+        join.result()
+    job.members = [first, second]
+    job.train(3)
 
 
 def test_skipped_steps_are_not_delivered(create_job):

@@ -23,6 +23,28 @@ class _Reference:
     """Stands for the store or a function in a pickle."""
 
 
+def _pickle(value: object, create_reference: Callable[[object], object]) -> bytes:
+    """Replace each part for which `create_reference` does not return None."""
+
+    class Pickler(pickle.Pickler):
+        # Unlike `persistent_id`, it is not called for each of a state's millions of integers.
+        def reducer_override(self, part: object) -> Any:
+            reference = create_reference(part)
+            return NotImplemented if reference is None else (_Reference, (reference,))
+
+    Pickler(stream := io.BytesIO()).dump(value)
+    return stream.getvalue()
+
+
+def _unpickle(data: bytes, resolve_reference: Callable[[object], object]) -> Any:
+    class Unpickler(pickle.Unpickler):
+        def find_class(self, module_name: str, name: str) -> Any:
+            value = super().find_class(module_name, name)
+            return resolve_reference if value is _Reference else value
+
+    return Unpickler(io.BytesIO(data)).load()
+
+
 class LogSender:
     """The base of the worker's service for the child. Blocking calls run in `thread_pool`."""
 
@@ -32,19 +54,13 @@ class LogSender:
         self._functions: dict[int, Callable[..., object]] = {}
 
     def pickle_value(self, value: object) -> bytes:
-        create_reference = self._create_reference
+        return _pickle(value, self._create_reference)
 
-        class Pickler(pickle.Pickler):
-            # Unlike `persistent_id`, it is not called for each of a state's millions of integers.
-            def reducer_override(self, part: object) -> Any:
-                reference = create_reference(part)
-                return NotImplemented if reference is None else (_Reference, (reference,))
-
-        Pickler(stream := io.BytesIO()).dump(value)
-        return stream.getvalue()
-
-    def call_function(self, reference: int, *arguments: object) -> Future[bytes]:
-        function = self._functions[reference]
+    def call_function(self, reference: int, pickled_arguments: bytes) -> Future[bytes]:
+        function, arguments = (
+            self._functions[reference],
+            _unpickle(pickled_arguments, lambda _: self._store),
+        )
         return self.thread_pool.submit_task(lambda: self.pickle_value(function(*arguments)))
 
     def _create_reference(self, part: object) -> object:
@@ -72,13 +88,9 @@ class LogReceiver:
             is_store = reference == _STORE_REFERENCE
             return self.store if is_store else partial(self._call_parent, reference)
 
-        class Unpickler(pickle.Unpickler):
-            def find_class(self, module_name: str, name: str) -> Any:
-                value = super().find_class(module_name, name)
-                return resolve_reference if value is _Reference else value
-
-        return Unpickler(io.BytesIO(data)).load()
+        return _unpickle(data, resolve_reference)
 
     def _call_parent(self, reference: object, *arguments: object) -> Any:
-        call = self._link.start_call("call_function", reference, *arguments)
+        data = _pickle(arguments, lambda part: _STORE_REFERENCE if part is self.store else None)
+        call = self._link.start_call("call_function", reference, data)
         return self.unpickle_value(call.result())
