@@ -192,7 +192,8 @@ class StepReplayer:
             if (forked := self._forked_entry) and steps.start < forked.step:
                 raise CheckpointError(
                     f"step {steps.start} precedes the fork at step {forked.step}; pass the "
-                    "--checkpoint-location of the original job"
+                    "--checkpoint-location of the original job, whose latest checkpoint must be "
+                    f"{forked.checkpoint_id} or continue it"
                 )
             raise _create_expiry_error(steps.start, change.step)
         stop, exclusions = following.state, following.state.exclusions
