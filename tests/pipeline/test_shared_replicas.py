@@ -43,7 +43,7 @@ def open_replica(arguments, replica_index, replica_count=2, **changes):
         "options": OPTIONS,
     }
     position = {"replica_index": replica_index, "replica_count": replica_count}
-    return Loader(**arguments | defaults | position | changes)
+    return Loader(**defaults | arguments | position | changes)
 
 
 def read_epoch(loader):
@@ -236,13 +236,17 @@ def test_a_transient_sample_failure_in_one_replica_is_tolerated(arguments, failu
 
 
 def test_a_persistent_sample_failure_in_one_replica_is_refused(arguments):
+    arguments["options"] = (
+        LoaderOptions()
+    )  # The retries take most of the `peer_seconds` of OPTIONS.
     loaders = [
         open_replica(arguments, index, transform=FailingOriginal(count), epoch_count=100)
         for index, count in enumerate((0, sys.maxsize))
     ]
     with ThreadPoolExecutor(2) as executor:
         futures = [executor.submit(read_epoch, loader) for loader in loaders]
-    assert all("injected" in str(future.exception()) for future in futures)
+    errors = [future.exception() for future in futures]
+    assert all("injected" in str(error) for error in errors), errors
 
 
 def test_each_replica_runs_its_own_plain_callable(arguments, tmp_path):
