@@ -4,6 +4,8 @@ import builtins
 import collections
 import io
 import json
+import subprocess
+import sys
 import threading
 from types import SimpleNamespace
 from xml.etree import ElementTree
@@ -430,3 +432,24 @@ def test_a_reused_buffer_inside_a_callable_is_copied(arguments):
 
     results = read_rows(arguments, transform_row, process_count=0)
     assert all(get_ids() == [row_id] for row_id, get_ids in results.items())
+
+
+COLLECTING_PROGRAM = """
+import gc
+from exactstream.transform.results import ResultPickler, unpickle_result
+
+class Temporary(list):
+    def __del__(self):
+        gc.collect()
+
+class Result:
+    def __reduce__(self):
+        return list, ([Temporary([number]) for number in range(8)],)
+
+print(len(unpickle_result(ResultPickler().pickle_result(Result()))))
+"""
+
+
+def test_a_garbage_collection_may_run_while_the_temporaries_of_a_pickle_are_freed(monkeypatch):
+    monkeypatch.setenv("PYTHONMALLOC", "debug")  # It overwrites freed objects.
+    assert subprocess.check_output([sys.executable, "-c", COLLECTING_PROGRAM]).strip() == b"8"

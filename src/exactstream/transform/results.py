@@ -71,7 +71,8 @@ class ResultPickler:
             except RecursionError:  # A parser can return a deeper tree than pickle can traverse.
                 self._reset_pickler()
                 self._pickler.dump(_InnermostFirst(value))
-            if len(parts := self._parts) == 1 and len(parts[0]) < _MAX_REUSE_BYTES:
+            is_small = len(parts := self._parts) == 1 and len(parts[0]) < _MAX_REUSE_BYTES
+            if is_small and self._pickler.can_clear_memo:
                 self._pickler.clear_memo()
                 return cast(bytes, parts.pop())
             data = b"".join(
@@ -155,6 +156,9 @@ class _InnermostFirst:
 
 class _ResultPickler(pickle.Pickler):
     image_errors: list[Exception] | None  # With None, an invalid image stays undecoded.
+    # CPython crashes if a garbage collection visits a partly cleared memo. Freeing a temporary
+    # object, such as a tensor, can let one run. See journal/bugs/crash-in-clear-memo.md.
+    can_clear_memo = True
 
     def reducer_override(self, value: Any) -> Any:
         value_type = type(value)
@@ -164,6 +168,7 @@ class _ResultPickler(pickle.Pickler):
             if _has_global_name(value):
                 return NotImplemented
             return _find_class, (value.__module__, value.__qualname__, id(value))
+        self.can_clear_memo = False
         if issubclass(value_type, np.ndarray):
             return reduce_array_subclass(value)
         if is_image_file(value):
