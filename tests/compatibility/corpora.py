@@ -7,10 +7,12 @@ import datetime
 import decimal
 import gzip
 import random
+import shutil
 import zlib
 from unittest import mock
 
 import pyarrow as pa
+import pyarrow.csv
 import pyarrow.parquet as pq
 import zstandard
 
@@ -208,6 +210,48 @@ def write_shuffled_corpus(directory):
     return files
 
 
+def write_csv_and_lance_corpus(directory):
+    import lance
+
+    rows = [{"id": str(index), "text": f'größe, "{index}"\n'} for index in range(30)]
+    pyarrow.csv.write_csv(pa.Table.from_pylist(rows), directory / "data/rows.csv")
+    with (directory / "data/rows.csv").open("a") as file:
+        file.write("1,2,3\n")
+    lance.write_dataset(table := create_typed_table(20), directory / "data/table.lance")
+    build_index(directory / "data", directory / "index", pattern=["*.csv", "**/data/*.lance"])
+    return {"rows.csv": [*rows, None], "table.lance": table.to_pylist()}
+
+
+def write_delta_corpus(directory):
+    """The blocks are read in place, and their contexts hold the partition column."""
+    import deltalake
+
+    files = {lang: [{**row, "lang": lang} for row in generate_rows(10)] for lang in ("de", "en")}
+    table = pa.Table.from_pylist([*files["de"], *files["en"]])
+    deltalake.write_deltalake(directory / "data", table, partition_by=["lang"])
+    build_index(directory / "data", directory / "index", prefer_in_place=True)
+    return files
+
+
+def write_detached_corpus(directory):
+    rows = generate_rows(40, mean_word_count=2, seed=4)
+    (directory / "data/rows.jsonl").write_bytes(encode_rows(rows))
+    build_index(directory / "data", directory / "index", detach=True)
+    shutil.rmtree(directory / "data")
+    return {"rows.jsonl": rows}
+
+
+def build_keyed_corpus(directory, file_count):
+    """Index `file_count` files of 100 rows, whose keys equal their row IDs."""
+    rows = generate_rows(100 * file_count, mean_word_count=2, seed=5)
+    (directory / "data").mkdir(parents=True, exist_ok=True)
+    for number in range(file_count):
+        if not (path := directory / f"data/{number}.jsonl").exists():
+            path.write_bytes(encode_rows(rows[100 * number : 100 * number + 100]))
+    options = {"key_columns": ["id"], "always_copy": True, "block_bytes": 512}
+    return build_index(directory / "data", directory / "index", **options)
+
+
 CORPUS_WRITERS = {
     "plain": write_plain_corpus,
     "compressed": write_compressed_corpus,
@@ -217,4 +261,7 @@ CORPUS_WRITERS = {
     "tokens": write_token_corpus,
     "samples": write_sample_corpus,
     "shuffled": write_shuffled_corpus,
+    "csv_and_lance": write_csv_and_lance_corpus,
+    "delta": write_delta_corpus,
+    "detached": write_detached_corpus,
 }

@@ -1,12 +1,18 @@
 """The jobs that saved the stored checkpoints. Their arguments and transform must not change."""
 
 import json
+import shutil
+import tarfile
 from collections import defaultdict
+from dataclasses import replace
 from itertools import islice
+from operator import itemgetter
+from pathlib import Path
 
 import numpy as np
 
 from exactstream import (
+    ElasticBatchSize,
     LoaderOptions,
     PackedSequence,
     PackingOptions,
@@ -22,14 +28,35 @@ VERSION_2_JOB_NAMES = (
     *("schedules", "exclusions", "subset", "token_files", "whole_documents"),
     *("row_cache", "packed_row_cache"),
 )
-JOB_NAMES = (*VERSION_2_JOB_NAMES[:-2], "shuffled_copy", "resolved_skips")
+VERSION_3_JOB_NAMES = (*VERSION_2_JOB_NAMES[:-2], "shuffled_copy", "resolved_skips")
+JOB_NAMES = (
+    *VERSION_3_JOB_NAMES,
+    *("truncated_documents", "live_weights", "elastic", "next_position"),
+    *("published_early", "earlier_build", "later_files"),
+)
 EXPECTED_NAME = "expected.json.xz"
+FINGERPRINT_PATH = "corpora/keyed/first-fingerprint"
 ERASED_PATH = "03.jsonl.zst"
+ERASED_ROW_IDS = [17, 150]  # Of the keyed corpus.
 BAD_ROW_FIELDS = ("source", "epoch", "row_id", "path", "row_index", "stage", "error_type")
 CHECKPOINT_FIELDS = (
     *("checkpoint_id", "step", "epoch", "metadata", "parent_id", "commit_time", "bad_row_count"),
     *("skipped_steps", "run_number", "world_size", "global_batch_size"),
 )
+
+
+def extract_archive(name, output_directory):
+    with tarfile.open(Path(__file__).with_name(f"{name}.tar.xz")) as archive:
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)
+        archive.extractall(output_directory)
+    return output_directory
+
+
+def copy_fixtures(name, output_directory):
+    """Those of earlier versions are directories, and later ones archives."""
+    if (directory := Path(__file__).with_name(name)).is_dir():
+        return shutil.copytree(directory, output_directory)
+    return extract_archive(name, output_directory)
 
 
 def tokenize_row(row):
@@ -47,7 +74,9 @@ def get_arguments(directory, job_name):
         directory / f"corpora/{name}/index" for name in ("plain", "copied", "tokens")
     )
     shuffled = directory / "corpora/shuffled/index"
+    keyed = Source(directory / "corpora/keyed/index", excluded_row_ids=ERASED_ROW_IDS)
     packing = PackingOptions(sequence_length=16, separator_token_id=256)
+    mixture = {"plain": Source(plain, 3), "copied": Source(copied, epoch_count=2)}
     shared_arguments = {
         "index_location": plain,
         "checkpoint_location": directory / "checkpoints" / job_name,
@@ -62,10 +91,7 @@ def get_arguments(directory, job_name):
         "rebalanced": {"epoch_count": 2},
         "rolled_back": {"epoch_count": 2},
         "retention": {"epoch_count": 2, "options": LoaderOptions(retained_checkpoint_count=2)},
-        "packed_mixture_tail": {
-            "index_location": {"plain": Source(plain, 3), "copied": Source(copied, epoch_count=2)},
-            "packing": packing,
-        },
+        "packed_mixture_tail": {"index_location": mixture, "packing": packing},
         "schedules": {
             "index_location": {
                 "plain": Source(plain, {0: 3, 15: 9, 50: 1}, epoch_count=1.5),
@@ -105,7 +131,19 @@ def get_arguments(directory, job_name):
         "resolved_skips": {"index_location": copied, "packing": packing, "epoch_count": 3},
         "row_cache": {},
         "packed_row_cache": {"packing": packing},
+        "truncated_documents": {
+            "packing": PackingOptions(24, 256, split_documents=False, overlong_rows="truncate")
+        },
+        "live_weights": {"index_location": mixture, "prefetch_rows": 10},
+        "elastic": {"packing": packing},
+        "elastic_batch_size": {"index_location": mixture, "global_batch_size": ElasticBatchSize(7)},
+        "next_position": {"packing": packing},
+        "published_early": {"index_location": directory / "corpora/early/index", "epoch_count": 2},
+        "earlier_build": {"index_location": replace(keyed, epoch_count=2)},
     }
+    if job_name == "later_files":
+        added = replace(keyed, added_after=(directory / FINGERPRINT_PATH).read_text())
+        return shared_arguments | {"index_location": {"added": added, "plain": Source(plain)}}
     return shared_arguments | job_arguments[job_name]
 
 
@@ -124,10 +162,12 @@ def describe_row(row):
     return [list(map(int, values)) for values in (*lists, counts)]
 
 
-def run_job(arguments, world_size, step_count=None):
+def run_job(arguments, world_size, step_count=None, prepare_loader=None, is_in_slot_order=False):
     """Take up to `step_count` steps and save a checkpoint. Return `[step, items]` pairs."""
 
     def consume(loader):
+        if prepare_loader:
+            prepare_loader(loader)
         batches = list(islice(loader, step_count))
         loader.save_checkpoint(
             {"model": f"step-{batches[-1].step}"}, after_batch=batches[-1]
@@ -145,7 +185,14 @@ def run_job(arguments, world_size, step_count=None):
             assert (np.diff(batch.slots) > 0).all(), f"step {batch.step} has slots {batch.slots}"
     for step, entries in steps.items():
         assert len({slot for _, slot, _ in entries}) == len(entries), f"step {step} repeats a slot"
-    return [[step, [item for _, _, item in sorted(items)]] for step, items in steps.items()]
+    key = itemgetter(1) if is_in_slot_order else itemgetter(0, 1)
+    return [[step, [e[2] for e in sorted(entries, key=key)]] for step, entries in steps.items()]
+
+
+def list_items(arguments, world_size, step_count=None):
+    """Return the job's sequence of items, which an `ElasticBatchSize` keeps at any world size."""
+    steps = run_job(arguments, world_size, step_count, is_in_slot_order=True)
+    return [item for _, items in steps for item in items]
 
 
 def describe_bad_rows(checkpoint_location, fields=BAD_ROW_FIELDS):

@@ -1,10 +1,8 @@
 """Trains a model of 16 weights with one of the integrations. The model and data must not change.
 
-Release 0.1 wrote `version_1_models` with this script, for each TRAINER:
+    torchrun --standalone --nproc-per-node 3 model_job.py TRAINER DIRECTORY STOP_STEP
 
-    torchrun --standalone --nproc-per-node 3 model_job.py TRAINER version_1_models/TRAINER 6
-    torchrun --standalone model_job.py TRAINER scratch/TRAINER 12 \\
-        | grep '^{"step"' > version_1_models/TRAINER/expected.jsonl
+`generate.py` runs it for a release's models.
 """
 
 import json

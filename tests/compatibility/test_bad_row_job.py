@@ -1,7 +1,6 @@
 """The exception types that a job of release 0.2 has listed stay accepted without a declaration."""
 
 import json
-import tarfile
 from itertools import islice
 from pathlib import Path
 
@@ -10,14 +9,13 @@ import pytest
 from exactstream import Loader, LoaderOptions, TransformOptions, iterate_bad_rows
 from exactstream.errors import TransformError
 from tests.compatibility.generate_bad_row_job import SAVED_STEP, SKIPPED_STEPS, get_arguments
+from tests.compatibility.jobs import extract_archive
 from tests.support.loader_jobs import run_ranks
 
 
 @pytest.fixture
 def steps(tmp_path, monkeypatch):
-    with tarfile.open(Path(__file__).with_name("bad_row_job_4.tar.xz")) as archive:
-        archive.extraction_filter = getattr(tarfile, "data_filter", None)
-        archive.extractall(tmp_path)
+    extract_archive("bad_row_job_4", tmp_path)
     monkeypatch.chdir(tmp_path)
     return json.loads(Path("steps.json").read_text())
 

@@ -1,7 +1,6 @@
 """Skips in histories of formats 1 and 2, whose start records lack the run's settings."""
 
 import json
-import tarfile
 from pathlib import Path
 
 import pytest
@@ -15,15 +14,14 @@ from exactstream.checkpoint.skips.skipped_rows import SkipStore
 from exactstream.errors import ConfigurationError, DamagedCheckpointError
 from exactstream.storage import open_store
 from tests.compatibility.generate_changed_jobs import ROW_COUNT, SKIPPED_STEPS, get_arguments
+from tests.compatibility.jobs import extract_archive
 
 JOBS = [(1, "size"), (1, "epochs"), (2, "size"), (2, "epochs"), (2, "exclusion")]
 
 
 @pytest.fixture(autouse=True)
 def extract_jobs(tmp_path, monkeypatch, version):
-    with tarfile.open(Path(__file__).with_name(f"changed_jobs_{version}.tar.xz")) as archive:
-        archive.extraction_filter = getattr(tarfile, "data_filter", None)
-        archive.extractall(tmp_path)
+    extract_archive(f"changed_jobs_{version}", tmp_path)
     monkeypatch.chdir(tmp_path)
 
 

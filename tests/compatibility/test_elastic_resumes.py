@@ -18,6 +18,7 @@ SAMPLED_JOB_NAMES = {
     "version_2": ["schedules", "retention"],
     "version_3": ["exclusions", "resolved_skips"],
     "version_4": ["shuffled_copy", "rolled_back"],
+    "version_5": ["elastic", "live_weights", "rolled_back"],
 }
 
 

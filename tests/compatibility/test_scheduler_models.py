@@ -1,20 +1,18 @@
 """Models of release 0.2 get the scheduler step that their save preceded, exactly once."""
 
-import tarfile
 from pathlib import Path
 
 import pytest
 
-from tests.compatibility.generate_scheduler_models import DIRECTORY, JOBS, open_job
+from tests.compatibility.generate_scheduler_models import JOBS, open_job
+from tests.compatibility.jobs import extract_archive
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
 
 @pytest.mark.parametrize("name", JOBS)
 def test_stored_scheduler_resumes_after_its_saved_step(tmp_path, monkeypatch, name):
-    with tarfile.open(DIRECTORY / "scheduler_models_4.tar.xz") as archive:
-        archive.extraction_filter = getattr(tarfile, "data_filter", None)
-        archive.extractall(tmp_path)
+    extract_archive("scheduler_models_4", tmp_path)
     monkeypatch.chdir(tmp_path)
     job, is_marked = JOBS[name], name.endswith("marked")
     assert any(Path(name).glob("model/*/scheduler-0-*")) == is_marked

@@ -1,11 +1,11 @@
-"""Model checkpoints that release 0.1 saved on 3 workers continue its uninterrupted run on 2."""
+"""Model checkpoints that a release saved on 3 workers continue its uninterrupted run on 2."""
 
 import json
-import shutil
 from pathlib import Path
 
 import pytest
 
+from tests.compatibility.jobs import copy_fixtures
 from tests.integrations.jobs import (
     assert_same_training,
     list_step_numbers,
@@ -19,8 +19,9 @@ DIRECTORY = Path(__file__).parent
 
 @require_packages("torch")
 @pytest.mark.parametrize("trainer_name", ["checkpointer", "lightning", "huggingface"])
-def test_model_checkpoint_resumes_at_another_world_size(trainer_name, tmp_path):
-    directory = shutil.copytree(DIRECTORY / "version_1_models" / trainer_name, tmp_path / "copy")
+@pytest.mark.parametrize("version", ["version_1", "version_5"])
+def test_model_checkpoint_resumes_at_another_world_size(version, trainer_name, tmp_path):
+    directory = copy_fixtures(f"{version}_models", tmp_path / "copy") / trainer_name
     lines = (directory / "expected.jsonl").read_text().splitlines()
     expected_steps = merge_ranks(map(json.loads, lines))
     steps = merge_ranks(run_workers(2, DIRECTORY / "model_job.py", trainer_name, directory, 12))

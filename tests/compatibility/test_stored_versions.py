@@ -4,7 +4,6 @@ import json
 import lzma
 import os
 import shutil
-from pathlib import Path
 
 import msgspec
 import pytest
@@ -31,9 +30,11 @@ BLOCK_KINDS = {
 }
 
 
-READABLE_CORPUS_NAMES = [name for name in CORPUS_WRITERS if name != "shuffled"]
+VERSION_1_CORPUS_NAMES = ("plain", "compressed", "columnar", "copied")
+READABLE_CORPUS_NAMES = (*VERSION_1_CORPUS_NAMES, "lists", "tokens", "samples")
+VERSION_5_CORPUS_NAMES = [name for name in CORPUS_WRITERS if name != "shuffled"]
 CORPUS_NAMES = {
-    "version_1": ("plain", "compressed", "columnar", "copied"),
+    "version_1": VERSION_1_CORPUS_NAMES,
     "version_2": READABLE_CORPUS_NAMES,
     "version_3": READABLE_CORPUS_NAMES,
     "version_4": READABLE_CORPUS_NAMES,
@@ -41,9 +42,11 @@ CORPUS_NAMES = {
 JOB_NAMES = {
     "version_1": jobs.VERSION_1_JOB_NAMES,
     "version_2": jobs.VERSION_2_JOB_NAMES,
-    "version_3": jobs.JOB_NAMES,
-    "version_4": jobs.JOB_NAMES,
+    "version_3": jobs.VERSION_3_JOB_NAMES,
+    "version_4": jobs.VERSION_3_JOB_NAMES,
+    "version_5": jobs.JOB_NAMES,
 }
+ORDER_JOB_NAMES = ("mid_round", "packed_mixture_tail")
 
 
 def parametrize_by_version(parameter_name, names_by_version):
@@ -53,7 +56,7 @@ def parametrize_by_version(parameter_name, names_by_version):
 
 @pytest.fixture(params=list(JOB_NAMES))
 def directory(request, tmp_path):
-    return shutil.copytree(Path(__file__).parent / request.param, tmp_path / "copy")
+    return jobs.copy_fixtures(request.param, tmp_path / "copy")
 
 
 @pytest.fixture
@@ -61,13 +64,15 @@ def expected(directory):
     return json.loads(lzma.decompress((directory / jobs.EXPECTED_NAME).read_bytes()))
 
 
-@parametrize_by_version("corpus_name", CORPUS_NAMES)
+@parametrize_by_version("corpus_name", CORPUS_NAMES | {"version_5": VERSION_5_CORPUS_NAMES})
 def test_rows_are_unchanged(directory, expected, corpus_name):
     rows = read_index(directory / "corpora" / corpus_name / "index").rows
     assert jobs.convert_to_json(rows) == expected["rows"][corpus_name]
 
 
-@parametrize_by_version("corpus_name", {"version_4": READABLE_CORPUS_NAMES})
+@parametrize_by_version(
+    "corpus_name", {"version_4": READABLE_CORPUS_NAMES, "version_5": ["plain", "csv_and_lance"]}
+)
 def test_row_keys_are_unchanged(directory, corpus_name):
     def list_keys():
         chunks = iterate_keys(index.index_store, select_rows_after(files, {}))
@@ -81,8 +86,16 @@ def test_row_keys_are_unchanged(directory, corpus_name):
         assert list_keys() == stored_keys
 
 
-@pytest.mark.parametrize("world_size", [1, 5])
-@parametrize_by_version("job_name", JOB_NAMES)
+@pytest.mark.parametrize(
+    ("directory", "job_name", "world_size"),
+    [
+        (version, job_name, world_size)
+        for version, job_names in JOB_NAMES.items()
+        for job_name in job_names
+        for world_size in ([2] if version == "version_5" else [1, 5])
+    ],
+    indirect=["directory"],
+)
 def test_checkpoint_resumes_at_another_world_size(directory, expected, job_name, world_size):
     arguments, job = jobs.get_arguments(directory, job_name), expected["jobs"][job_name]
     assert jobs.describe_location(arguments["checkpoint_location"]) == job["location"]
@@ -91,7 +104,11 @@ def test_checkpoint_resumes_at_another_world_size(directory, expected, job_name,
     assert jobs.describe_bad_rows(arguments["checkpoint_location"]) == job["final_bad_rows"]
 
 
-@pytest.mark.parametrize("job_name", ["mid_round", "packed_mixture_tail"])
+@parametrize_by_version(
+    "job_name",
+    dict.fromkeys(JOB_NAMES, ORDER_JOB_NAMES)
+    | {"version_5": [*ORDER_JOB_NAMES, "whole_documents", "published_early"]},
+)
 def test_order_from_step_0_is_unchanged(directory, expected, job_name, monkeypatch):
     order_version = read_state(directory / "checkpoints" / job_name).phase.order_version
     monkeypatch.setattr("exactstream.order.resume.ORDER_VERSION", order_version)
