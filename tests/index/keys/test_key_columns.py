@@ -22,6 +22,7 @@ from exactstream.index import open_index
 from exactstream.index.building import builder
 from exactstream.index.history import key_lookup, keyed_moves
 from exactstream.index.shuffled import groups
+from exactstream.storage.posix.store import PosixStore
 from tests.support.marker_search import find_markers
 from tests.support.progress import save_progress
 
@@ -411,8 +412,29 @@ def test_index_is_the_same_for_all_ranks_and_partitions(monkeypatch):
     assert run_build(**options).fingerprint == expected
 
 
-def test_table_that_is_damaged_before_its_join_is_computed_again(monkeypatch):
+def test_partitions_of_a_join_task_share_requests_and_find_every_duplicate(monkeypatch):
+    limit_task_rows(monkeypatch, 40)  # 8 tables and 8 partitions.
+    monkeypatch.setattr(key_lookup, "_MIN_JOIN_TASK_COUNT", 2)
+    write_keys("a.jsonl", range(1, 301))
+    read_range, names = PosixStore.read_range, []
+
+    def record_read(store, name, *bounds, **options):
+        names.append(name)
+        return read_range(store, name, *bounds, **options)
+
+    monkeypatch.setattr(PosixStore, "read_range", record_read)
+    run_build()
+    assert sum(name.startswith("lookups/") for name in names) == 8 * 2 * 2
+    for key in range(1, 301, 15):
+        write_keys("b.jsonl", [key])
+        with pytest.raises(DataError, match=rf"row {key - 1} of 'a\.jsonl' and row 0 of 'b"):
+            run_build(f"index-{key}")
+
+
+@pytest.mark.parametrize("join_task_count", [1, 32])
+def test_table_that_is_damaged_before_its_join_is_computed_again(monkeypatch, join_task_count):
     limit_task_rows(monkeypatch, 40)
+    monkeypatch.setattr(key_lookup, "_MIN_JOIN_TASK_COUNT", join_task_count)
     write_keys("a.jsonl", range(1, 100))
     write_keys("b.jsonl", [7])
     run_task, damaged_paths = builder.run_task, []

@@ -1,12 +1,13 @@
 """The tasks that join the lookup keys of a build's new rows with all lookup tables.
 
-The rows of a build and of its absent files are numbered consecutively. Each task has one range of
-lookup keys, its *partition*.
+The rows of a build and of its absent files are numbered consecutively. A *partition* is a range of
+lookup keys, whose entries fit in memory.
 """
 
 from __future__ import annotations
 
 from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from typing import NamedTuple
 
 import numpy as np
@@ -20,14 +21,14 @@ from exactstream.index.building.scan import (
     read_task_results,
 )
 from exactstream.index.file_table import IndexedFile
-from exactstream.index.history.lookup_tables import KEY_BITS, LookupTable
+from exactstream.index.history.lookup_tables import KEY_BITS, LookupTable, StoredRanges
 from exactstream.index.keys.key_columns import EXTRA_KEY_BITS
 from exactstream.index.keys.row_search import derive_matching_keys
 from exactstream.order.ragged import EMPTY_INTEGERS
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import compute_offsets
 from exactstream.storage import Store
-from exactstream.threads import iterate_requests
+from exactstream.threads import iterate_requests, map_requests
 
 NUMBER_BITS = 64 - EXTRA_KEY_BITS  # A row's number and its tag are sorted as one integer.
 _NUMBER_MASK = (1 << NUMBER_BITS) - 1
@@ -83,27 +84,52 @@ class JoinResult(NamedTuple):
 
 
 class JoinTask(NamedTuple):
+    """Joins consecutive partitions, which share their requests for each query table."""
+
     inputs_name: str
-    partition: int
+    partitions: list[int]
     byte_count: int
     files: list[IndexedFile]  # Only for messages.
 
     @property
     def name(self) -> str:
-        return f"{SCAN_DIRECTORY}/{compute_key(self.inputs_name, self.partition)}"
+        return f"{SCAN_DIRECTORY}/{compute_key(self.inputs_name, self.partitions)}"
 
     def compute_results(self, context: TaskContext) -> list[JoinResult]:
         inputs = read_task_results(self.inputs_name, context.index_store, JoinInputs)
-        join = _PartitionJoin(inputs, self.partition, context.index_store)
-        result = join.join_unique_keys() if inputs.present_row_count else join.find_candidates()
-        return [result._replace(damaged_hashes=sorted(join.damaged_hashes))]
+        results, ranges = [], self._read_query_tables(inputs, context.index_store)
+        for partition in self.partitions:
+            join = _PartitionJoin(inputs, partition, context.index_store, ranges)
+            result = join.join_unique_keys() if inputs.present_row_count else join.find_candidates()
+            results.append(result._replace(damaged_hashes=sorted(join.damaged_hashes)))
+        return results
+
+    def _read_query_tables(self, inputs: JoinInputs, store: Store) -> dict[int, StoredRanges]:
+        ranges, key_range = {}, _get_key_range(inputs, self.partitions[0], self.partitions[-1])
+
+        def read_table(numbered: NumberedTable) -> None:
+            with suppress(FileNotFoundError, DataError):  # The join's own read reports it.
+                table = numbered.table
+                ranges[table.object_hash] = table.read_key_range(store, *key_range)
+
+        if len(self.partitions) > 1:
+            map_requests(read_table, inputs.query_tables, is_concurrent=store.has_high_latency)
+        return ranges
+
+
+def _get_key_range(
+    inputs: JoinInputs, first_partition: int, last_partition: int
+) -> tuple[int, int]:
+    shift = KEY_BITS - inputs.partition_bits
+    return first_partition << shift, (last_partition + 1 << shift) - 1
 
 
 class _PartitionJoin:
-    def __init__(self, inputs: JoinInputs, partition: int, store: Store) -> None:
-        self._inputs, self._store = inputs, store
-        shift = KEY_BITS - inputs.partition_bits
-        self._key_range = partition << shift, (partition + 1 << shift) - 1
+    def __init__(
+        self, inputs: JoinInputs, partition: int, store: Store, ranges: dict[int, StoredRanges]
+    ) -> None:
+        self._inputs, self._store, self._ranges = inputs, store, ranges
+        self._key_range = _get_key_range(inputs, partition, partition)
         self._new_rows = RowRanges.decode(inputs.new_rows)
         self.damaged_hashes: set[int] = set()
 
@@ -115,7 +141,8 @@ class _PartitionJoin:
         def read_entries(numbered: NumberedTable) -> IntArray:
             table, first_numbers = numbered.table, np.array(numbered.first_numbers)
             try:
-                parts = list(table.iterate_entries(self._store, *self._key_range, keys))
+                source = self._ranges.get(table.object_hash, self._store)
+                parts = list(table.iterate_entries(source, *self._key_range, keys))
             except (FileNotFoundError, DataError):
                 self.damaged_hashes.add(table.object_hash)
                 parts = []

@@ -18,6 +18,8 @@ from exactstream.storage import Store
 
 _MAX_TABLE_ROW_COUNT = 1 << 22
 _MAX_PARTITION_ENTRY_COUNT = 1 << 23
+# Every join task makes two requests for each table. See journal/corpus-lifecycle.md.
+_MAX_TASK_PARTITION_COUNT, _MIN_JOIN_TASK_COUNT = 4, 32
 _MAX_CANDIDATE_COUNT = 1 << 25  # Above it, a search reads all keys of the candidates' files.
 # Each table costs a request, so a build merges small ones with up to this share of all rows.
 _MERGED_ROW_SHARE = 1 / 256
@@ -152,8 +154,11 @@ class KeyLookup:
         )
         name = f"{SCAN_DIRECTORY}/{compute_key(inputs)}"
         self._store.write_object(name, encode_object(inputs))
-        byte_count = 8 * self._offsets.item(-1) >> bits
-        return [JoinTask(name, number, byte_count, self._files[:1]) for number in range(1 << bits)]
+        length = min(_MAX_TASK_PARTITION_COUNT, (1 << bits) // _MIN_JOIN_TASK_COUNT)
+        length = max(1, length * self._has_key_columns)
+        byte_count = 8 * length * self._offsets.item(-1) >> bits
+        partitions = np.arange(1 << bits).reshape(-1, length).tolist()
+        return [JoinTask(name, numbers, byte_count, self._files[:1]) for numbers in partitions]
 
     def _iterate_results(self, tasks: Sequence[JoinTask]) -> Iterator[JoinResult]:
         for task in tasks:  # One result can be large.

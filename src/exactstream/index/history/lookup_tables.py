@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from exactstream.errors import DataError
-from exactstream.formats.base import IntArray
+from exactstream.formats.base import Buffer, IntArray
 from exactstream.index import layout
 from exactstream.index.building.scan import SCAN_DIRECTORY, TaskContext, compute_key
 from exactstream.index.file_table import IndexedFile
@@ -48,6 +48,16 @@ class TableSpan(NamedTuple):
     stop: int
 
 
+class StoredRanges(NamedTuple):
+    """Some bytes of one object, by their offsets."""
+
+    parts: dict[int, Buffer]
+
+    def read_range(self, _name: str, start: int, stop: int) -> Buffer:
+        offset = max(offset for offset in self.parts if offset <= start)
+        return memoryview(self.parts[offset])[start - offset : stop - offset]
+
+
 class LookupTable(NamedTuple):
     """Describes a stored table, which numbers the rows of `spans` consecutively.
 
@@ -69,8 +79,21 @@ class LookupTable(NamedTuple):
     def row_count(self) -> int:
         return sum(span.stop - span.start for span in self.spans)
 
+    def read_key_range(self, store: Store, first_key: int, last_key: int) -> StoredRanges:
+        """Return a substitute for `store` that `iterate_entries` can use within that range."""
+        offsets = compute_offsets(layout.unpack_integers(self.page_sizes))
+        name, page_count = layout.get_lookup_name(self.object_hash), len(offsets) // 2
+        shift = KEY_BITS - (page_count - 1).bit_length()
+        numbers = np.array([first_key >> shift, (last_key >> shift) + 1])
+        bounds = offsets[[numbers, numbers + page_count]].tolist()
+        return StoredRanges({start: store.read_range(name, start, stop) for start, stop in bounds})
+
     def iterate_entries(
-        self, store: Store, first_key: int, last_key: int, keys: IntArray | None = None
+        self,
+        store: Store | StoredRanges,
+        first_key: int,
+        last_key: int,
+        keys: IntArray | None = None,
     ) -> Iterator[IntArray]:
         """Yield the columns of the entries in that range, or of those with the ascending `keys`.
 
@@ -96,7 +119,7 @@ class LookupTable(NamedTuple):
                 yield entries[:, _mark_members(entries[0], keys)]
 
     def _read_pages(
-        self, store: Store, offsets: IntArray, numbers: Sequence[int]
+        self, store: Store | StoredRanges, offsets: IntArray, numbers: Sequence[int]
     ) -> Iterator[tuple[int, list[bytes]]]:
         name, indices = layout.get_lookup_name(self.object_hash), np.array(numbers, np.int64)
         gaps = offsets[indices[1:]] - offsets[indices[:-1] + 1]
