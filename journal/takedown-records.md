@@ -22,5 +22,8 @@ The run is refused instead of omitting the rows, because the new index still sto
 location, and the data is unchanged, so that job reads the same bytes whether or not it happened, and must deliver the rows if it did
 not. The command lists the originals that still hold the rows.
 
-**What is open.** A larger copy in another directory in which no file begins like an old one, as after a shuffle or with a new column.
-Only the full search above would find its rows.
+**A large copy.** One in another directory in which no file begins like an old one, as after a shuffle or with a new column, first passed for another corpus.
+Appends have since added lookup tables, which are sorted by hash, so their first pages are a uniform sample. The record now keeps up to 512 of the smallest keys, and an index
+that matches a sixteenth of them is searched at any size. Each side makes two requests for each table, of which 2.4 billion keyed rows have about 600.
+
+**What is open.** An index with other `key_columns` has no comparable keys. And a copy of under a sixteenth of the corpus, in an index of over 2²⁴ rows, is not searched.

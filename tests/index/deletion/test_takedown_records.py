@@ -50,6 +50,10 @@ def move_and_rewrite_files():
     return reshard_files("moved", score=0.5)
 
 
+def move_and_filter_files():
+    return reshard_files("moved", B[::-3] + A[::-3], score=0.5)
+
+
 def read_new_source(location="job", **options):
     return read_keys({"new": Source("other", allow_repeated_rows=True, **options)}, location)
 
@@ -71,11 +75,6 @@ def test_stopped_job_refuses_the_rows_of_an_equal_index():
     assert keys == {*A, *B} - {erased_key}
 
 
-UNRELATED = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="it looks like another corpus"
-)
-
-
 @pytest.mark.parametrize(
     ("change_files", "is_large"),
     [
@@ -85,7 +84,8 @@ UNRELATED = pytest.mark.xfail(
         (add_column, True),
         (move_and_reshard_files, True),
         (move_and_rewrite_files, False),
-        pytest.param(move_and_rewrite_files, True, marks=UNRELATED),
+        (move_and_rewrite_files, True),
+        (move_and_filter_files, True),
     ],
 )
 def test_new_source_does_not_restore_an_erased_row(monkeypatch, change_files, is_large):
@@ -96,7 +96,30 @@ def test_new_source_does_not_restore_an_erased_row(monkeypatch, change_files, is
     read_keys("index", "job", 1)
     remove_copies("index", row_ids=[7], checkpoint_locations=["job"])
     rebuild_index("other", change_files())
-    assert read_with_listed_exclusions(read_new_source) == {*A, *B} - {"a7"}
+    keys = {*B[::-3], *A[::-3]} if change_files is move_and_filter_files else {*A, *B}
+    assert read_with_listed_exclusions(read_new_source) == keys - {"a7"}
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like another corpus")
+@pytest.mark.parametrize("key_columns", [None, ["text"]])
+def test_unrecognized_copy_does_not_restore_an_erased_row(monkeypatch, key_columns):
+    monkeypatch.setattr("exactstream.index.deletion.takedown_record._MAX_UNRELATED_ROW_COUNT", 0)
+    read_keys("index", "job", 1)
+    remove_copies("index", row_ids=[7], checkpoint_locations=["job"])
+    write_keys("c.jsonl", C + (A if key_columns else ["a7"]), "moved", score=0.5)
+    rebuild_index("other", "moved", key_columns=key_columns)
+    assert "a7" not in read_with_listed_exclusions(read_new_source)
+
+
+def test_large_unrelated_source_is_not_searched(monkeypatch, caplog):
+    monkeypatch.setattr("exactstream.index.deletion.takedown_record._MAX_UNRELATED_ROW_COUNT", 0)
+    read_keys("index", "job", 1)
+    remove_copies("index", row_ids=[7], checkpoint_locations=["job"])
+    write_keys("c.jsonl", C + B[-2:], "unrelated")
+    rebuild_index("other", "unrelated")
+    with caplog.at_level("INFO"):
+        assert read_new_source() == {*C, *B[-2:]}
+    assert "searching" not in caplog.text
 
 
 @pytest.mark.parametrize("world_size", [1, 9])  # Above 8, the coordinator has its own process.

@@ -16,6 +16,7 @@ from exactstream.errors import DataError
 from exactstream.formats.base import IntArray
 from exactstream.index.deletion.tombstone_list import Tombstones, select_missing_tombstones
 from exactstream.index.file_table import IndexedFile, compute_file_offsets, read_file_table
+from exactstream.index.history.key_samples import has_sampled_keys, sample_keys
 from exactstream.index.keys.row_keys import (
     CONTENT_KEY,
     EMPTY_CONTENT_KEY,
@@ -52,6 +53,7 @@ class TakedownRecord(msgspec.Struct, frozen=True):
         keys: The erased rows' keys, as little-endian int64.
         has_all_keys: False if `keys` is a sample, or if the index lacks some.
         key_columns: `keys` are comparable only with those of an index that has the same ones.
+        sampled_keys: Those of `sample_keys`, as little-endian int64.
     """
 
     index_location: str
@@ -62,6 +64,7 @@ class TakedownRecord(msgspec.Struct, frozen=True):
     keys: bytes
     has_all_keys: bool
     key_columns: tuple[str, ...] | None = None
+    sampled_keys: bytes = b""
 
     def get_tombstones(self) -> Tombstones:
         return {file.file_id: RowRanges.decode(rows) for file, rows in self.files}
@@ -101,6 +104,7 @@ def encode_record(index: Index, tombstones: Tombstones) -> bytes:
         keys[keys[:, CONTENT_KEY] != EMPTY_CONTENT_KEY].astype("<i8").tobytes(),
         len(keys) == sum(rows.row_count for _, rows in parts),
         table.options.key_columns,
+        sample_keys(store).astype("<i8").tobytes(),
     )
     return encode_object(record)
 
@@ -169,7 +173,11 @@ def _match_rows(
     is_same_corpus = are_nested(record.data_location, index.data_location)
     is_same_corpus |= not set(record.signatures).isdisjoint(signatures)
     is_large = sum(part.file.row_count for part in new_parts) > _MAX_UNRELATED_ROW_COUNT
-    if not (new_parts and record.keys) or (is_large and not is_same_corpus):
+    if not (new_parts and record.keys):
+        return []
+    store = allow_optional_objects(index.index_store, ROOT_NAME)
+    sampled_keys = np.frombuffer(record.sampled_keys, "<i8")
+    if is_large and not (is_same_corpus or has_sampled_keys(store, sampled_keys)):
         return []
     if (
         read_file_table(index.index_store, index.fingerprint).options.key_columns
@@ -184,7 +192,6 @@ def _match_rows(
     )
     erased_keys = np.frombuffer(record.keys, "<i8").reshape(-1, KEY_COUNT)
     table = KeyTable(erased_keys)
-    store = allow_optional_objects(index.index_store, ROOT_NAME)
 
     def search_file(part: FileRows) -> FileRows:
         matches: list[IntArray] = [np.empty(0, np.int64)]

@@ -265,7 +265,7 @@ def read_table_list(store: Store, object_hash: int) -> list[LookupTable]:
 
 
 def delete_unused_tables(store: Store) -> None:
-    """Keep those of the latest build. Only builds read tables, and they replace a missing one."""
+    """Keep those of the latest build. The next build replaces a missing one."""
     names = {name for name, _ in store.list_objects(layout.LOOKUP_DIRECTORY)}
     list_hash = read_root(store).lookup_hash
     hashes = [list_hash, *(table.object_hash for table in read_table_list(store, list_hash))]

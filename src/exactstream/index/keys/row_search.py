@@ -40,7 +40,7 @@ _TABLE_SALTS = np.array([*_EXACT_SALTS, _FIRST_VALUE_SALT, *[0] * VALUE_KEY_COUN
 _QUERY_SALTS = np.array([*_EXACT_SALTS, 0, *[_FIRST_VALUE_SALT] * (1 + VALUE_KEY_COUNT)])
 _QUERY_KEYS = np.array([*range(6), *range(5, 6 + VALUE_KEY_COUNT)])
 # Marks the lookup key of a value that does not identify its row. Partitions use higher bits.
-_SECONDARY_FLAG = 1 << 44
+SECONDARY_FLAG = 1 << 44
 EQUAL_STRENGTH = 128
 _LABEL_STRENGTHS = np.array([EQUAL_STRENGTH, 64, 32, 8, 8, *[1] * (1 + VALUE_KEY_COUNT)], np.int16)
 
@@ -149,14 +149,14 @@ def derive_lookup_keys(keys: IntArray) -> list[IntArray]:
     _, content, detail, pair, _, first, *others = _select_match_keys(keys).T
     has_own_key = keys[:, OWN_KEY] != 0
     columns = [content, first * (first != content), detail * has_own_key, pair * has_own_key]
-    return [column & (KEY_MASK ^ _SECONDARY_FLAG) for column in columns] + [
-        np.where(column, column | _SECONDARY_FLAG, 0) for column in others
+    return [column & (KEY_MASK ^ SECONDARY_FLAG) for column in columns] + [
+        np.where(column, column | SECONDARY_FLAG, 0) for column in others
     ]
 
 
 def derive_matching_keys(lookup_keys: IntArray) -> IntArray:
     """Return the lookup keys of the rows that may match a row with one of `lookup_keys`."""
-    return np.append(lookup_keys[lookup_keys & _SECONDARY_FLAG == 0], lookup_keys ^ _SECONDARY_FLAG)
+    return np.append(lookup_keys[lookup_keys & SECONDARY_FLAG == 0], lookup_keys ^ SECONDARY_FLAG)
 
 
 class KeyTable:
