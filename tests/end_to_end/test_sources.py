@@ -1,8 +1,10 @@
 """Jobs on CSV, Lance, Delta Lake and the Hub are exact through a kill and resizes."""
 
 import csv
+import re
 import subprocess
 import sys
+from pathlib import Path
 
 import lance
 import pyarrow as pa
@@ -12,6 +14,7 @@ from deltalake import write_deltalake
 from exactstream import iterate_bad_rows
 from exactstream.cli import main
 from tests.support.hub_server import REPOSITORY_URL
+from tests.support.jsonl_files import encode_rows
 
 ROWS = [{"id": i, "text": f'row {i},\n"quoted"', "lang": "ab"[i % 2]} for i in range(900)]
 
@@ -59,3 +62,23 @@ def test_job_is_exact(hub, tmp_path, monkeypatch, capsys, write_data, is_on_hub)
     exit_code = main(["verify", "logs", "--data", data, "--checkpoint-location", "job", *options])
     assert (exit_code, "899" in (output := capsys.readouterr().out)) == (0, True), output
     assert [row.row_id for row in iterate_bad_rows("job")] == [400] * (write_data is write_csv)
+
+
+def run_example(name, *arguments):
+    """Return the count of rows that it prints, and their columns."""
+    command = [sys.executable, Path(__file__).parents[2] / "examples" / name, *arguments]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
+    row_count = sum(map(int, re.findall(r"(\d+) rows", result.stdout)))
+    return row_count, set(re.findall(r"'(\w+)':", result.stdout))
+
+
+def test_lance_example_omits_deleted_rows_and_other_columns(tmp_path):
+    assert run_example("read_lance.py", tmp_path) == (990, {"id", "text"})
+
+
+def test_hub_example_reads_its_revision(hub, tmp_path):
+    commit = hub.create_commit({"train/a.jsonl": encode_rows(ROWS)})
+    hub.create_commit({"train/a.jsonl": encode_rows(ROWS[:5])})
+    url = f"{REPOSITORY_URL}@{commit}/train"
+    assert run_example("read_hub.py", url, tmp_path / "index") == (900, {"id", "text", "lang"})
