@@ -48,7 +48,7 @@ def create_parser():
         command.add_argument("--checkpoint-location", type=resolve_location, required=True)
         command.add_argument("--record-directory", type=resolve_path, required=True)
     job_names = records.JOB_NAMES + records.RELAYED_JOB_NAMES + records.BALANCED_JOB_NAMES
-    job_names += records.LIVE_JOB_NAMES
+    job_names += records.LIVE_JOB_NAMES + records.SERVED_JOB_NAMES
     for command in (worker, check):
         command.add_argument("--job", choices=job_names, required=True)
         command.add_argument("--corpus-location", type=resolve_location, required=True)

@@ -48,6 +48,9 @@ def check_microbatch(microbatch, items, start):
         yield "batch_order", f"the costliest item is not first: {costs}"
     if start.job.is_packed:
         expected = list_targets(items, start.shift_labels)
+        payload = [pair for item in items for payload in item.value.payloads for pair in payload]
+        if microbatch.collated_payload != payload:
+            yield "payload", f"expected {payload}, got {microbatch.collated_payload}"
     else:
         expected = [item.value for item in items] or None
     if microbatch.collated != expected:

@@ -16,6 +16,7 @@ from functools import partial
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 import exactstream
 from tests.promises import corpus, records
@@ -54,8 +55,14 @@ def create_transform(job, failure_probability, host_fault_paths):
         if random.random() < failure_probability and row["first_token_id"] not in failed_rows:
             failed_rows.add(row["first_token_id"])
             raise random.choice([OSError, MemoryError, TimeoutError])("injected")
+        if path := os.environ.get("TRANSFORM_CALL_PATH"):  # It gets one byte for each call.
+            with Path(path).open("ab") as file:
+                file.write(b".")
         if row["is_rejected"]:
             raise ValueError(f"rejected {row['first_token_id']}")
+        if job.has_payloads:
+            image = np.array(payload) if (payload := corpus.create_payload(row)) else None
+            return {"input_ids": corpus.tokenize_row(row), "image": image}
         if job.is_packed:
             return corpus.tokenize_row(row)
         is_unencodable = job.is_balanced and row["first_token_id"] % 17 == 0
@@ -104,12 +111,16 @@ def create_loader(start, arguments, **keywords):
             f"{arguments.corpus_location}/{name}-index",
             {0: weight} | entries if entries else weight,
             epoch_count=job.epoch_counts[name],
+            excluded_paths=start.excluded_paths if name == "web" else (),
+            excluded_row_ids=start.excluded_row_ids if name == "web" else (),
         )
     packing = exactstream.PackingOptions(
         corpus.SEQUENCE_LENGTH,
         corpus.SEPARATOR_TOKEN_ID,
         corpus.PADDING_TOKEN_ID,
         split_documents=job.split_documents,
+        overlong_rows="truncate" if job.has_payloads else "split",
+        payload_fields=["image"] * job.has_payloads,
     )
     pool_sizes = [{}] * 4 + [{"thread_count": 2}] * 2 + [{"process_count": n} for n in range(3)]
     options = {"retained_checkpoint_count": job.retained_checkpoint_count}
@@ -155,14 +166,19 @@ def convert_result(value, record_type):
     return msgspec.convert(value, record_type, from_attributes=True)
 
 
+def describe_payload(values):
+    return values["image"].tolist() if "image" in values else []
+
+
 def describe_batch(batch):
     def describe_row(row):
         if isinstance(row, str):
             return str(row)
         lists = (row.token_ids, row.row_ids, row.document_boundaries)
         integer_lists = [list(map(int, values)) for values in lists]
+        payloads = list(map(describe_payload, row.payloads))
         return records.TokenSequence(
-            *integer_lists, row.token_offsets, row.padding_token_count, row.next_token_id
+            *integer_lists, row.token_offsets, row.padding_token_count, row.next_token_id, payloads
         )
 
     sources = map(get_source_name, batch.source_names)
@@ -183,11 +199,13 @@ def describe_batch(batch):
 
 def describe_balanced_batch(batch, start):
     def describe_microbatch(microbatch):
-        collated, token_count = microbatch.collated, 0
+        collated, token_count, payload = microbatch.collated, 0, []
         if start.job.is_packed:
-            labels = collated["labels"]
+            labels, payload = collated["labels"], describe_payload(collated)
             collated, token_count = labels[labels != -100].tolist(), labels.size
-        return records.Microbatch(microbatch.row_ids, microbatch.is_last, collated, token_count)
+        return records.Microbatch(
+            microbatch.row_ids, microbatch.is_last, collated, token_count, payload
+        )
 
     return msgspec.structs.replace(
         describe_batch(batch),
@@ -386,10 +404,11 @@ def copy_location(source_location, target_location):
         target.put(entry["path"], bytes(source.get(entry["path"]).bytes()))
 
 
-def create_corpus(corpus_location):
-    """Write and index every source."""
+def create_corpus(corpus_location, unindexed_sources=()):
+    """Write every source, and index all but `unindexed_sources`."""
     for source in corpus.FILE_COUNTS:
         with tempfile.TemporaryDirectory() as directory:
             corpus.write_source(source, Path(directory))
-            copy_location(directory, f"{corpus_location}/{source}")
-        exactstream.build_index(f"{corpus_location}/{source}", f"{corpus_location}/{source}-index")
+            copy_location(directory, location := f"{corpus_location}/{source}")
+        if source not in unindexed_sources:
+            exactstream.build_index(location, f"{location}-index")

@@ -59,6 +59,12 @@ def tokenize_row(row):
     return list(range(row["first_token_id"], row["first_token_id"] + row["token_count"]))
 
 
+def create_payload(row):
+    """Return up to three pairs of numbers that occur in no other row."""
+    first_id = row["first_token_id"]
+    return [[first_id, index] for index in range(first_id // MAX_TOKEN_COUNT % 4)]
+
+
 @cache
 def generate_rows(source):
     """Return the rows of `source` in row ID order: long-tailed sizes, clustered bad rows."""

@@ -18,6 +18,7 @@ def split_item(item):
         next_id = sequence.next_token_id if index == len(sequence.row_ids) - 1 else None
         token_ids = sequence.token_ids[start:stop]
         value = TokenSequence(token_ids, [row_id], [0, stop - start], [offset], 0, next_id)
+        value.payloads = sequence.payloads[index : index + 1]
         index += item.fragment_index
         fragments.append(replace(item, row_id=row_id, value=value, fragment_index=index))
     return fragments
@@ -38,6 +39,7 @@ def join_fragments(fragments):
             [offset for part in parts for offset in part.token_offsets],
             padding_count,
             parts[-1].next_token_id,
+            [payload for part in parts for payload in part.payloads],
         )
         items.append(replace(first, value=value))
     return items

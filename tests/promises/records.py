@@ -2,6 +2,7 @@
 
 import secrets
 import time
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -22,6 +23,10 @@ class Job(Struct, frozen=True):
     batch_size_target: int | None = None  # That of an `ElasticBatchSize`.
     split_documents: bool = True
     has_live_weights: bool = False
+    has_payloads: bool = False  # Overlong rows are then truncated.
+    has_split_servers: bool = False
+    is_built_early: bool = False  # The job overtakes the build of `web`.
+    has_changes: bool = False  # Skips, forks and takedowns, which no reference run repeats.
 
     @property
     def is_mixture(self):
@@ -33,6 +38,9 @@ def create_job(name, epoch_count):
     single = {"web": epoch_count}
     mixture = {"web": epoch_count, "code": epoch_count + 1, "math": epoch_count + 1}
     repeating = {"web": epoch_count, "math": 3 * epoch_count, "tiny": 12 * epoch_count}
+    payloads = {"is_packed": True, "split_documents": False, "has_payloads": True}
+    served = partial(Job, is_balanced=True, has_split_servers=True)
+    changing = partial(served, mixture, has_changes=True)
     return {
         "plain": Job(single),
         "packed-mixed": Job(mixture, is_packed=True),
@@ -60,6 +68,14 @@ def create_job(name, epoch_count):
         "live-elastic-packed-mixed": Job(
             mixture, True, is_balanced=True, batch_size_target=20, has_live_weights=True
         ),
+        "balanced-payloads": Job(single, is_balanced=True, **payloads),
+        "served-early": served(single, batch_size_target=24, is_built_early=True),
+        "served-live-early-mixed": served(
+            repeating, batch_size_target=20, has_live_weights=True, is_built_early=True, **payloads
+        ),
+        "changing-live-mixed": changing(is_balanced=False, has_live_weights=True),
+        "changing-packed-mixed": changing(is_packed=True, is_built_early=True),
+        "changing-elastic-mixed": changing(batch_size_target=20, has_live_weights=True, **payloads),
     }[name]
 
 
@@ -71,11 +87,15 @@ JOB_NAMES = (
     "mixed-state-dict",
 )
 LIVE_JOB_NAMES = ("live-mixed", "live-whole-mixed", "live-elastic-packed-mixed")
+SERVED_JOB_NAMES = (
+    *("served-early", "served-live-early-mixed"),
+    *("changing-live-mixed", "changing-packed-mixed", "changing-elastic-mixed"),
+)
 RELAYED_JOB_NAMES = ("relayed-plain", "relayed-packed-mixed")
 BALANCED_JOB_NAMES = (
     *("balanced-plain", "balanced-drop-last", "balanced-packed", "balanced-packed-mixed"),
     *("balanced-mixed-state-dict", "elastic-plain", "elastic-packed-mixed"),
-    "balanced-whole-mixed",
+    *("balanced-whole-mixed", "balanced-payloads"),
 )
 
 
@@ -118,6 +138,7 @@ class TokenSequence(Struct, array_like=True):
     token_offsets: list[int]
     padding_token_count: int
     next_token_id: int | None
+    payloads: list[list[list[int]]] = []  # By row, if the job has them.
 
 
 class Item(Struct, array_like=True):
@@ -135,6 +156,7 @@ class Microbatch(Struct, array_like=True):
     is_last: bool
     collated: list | None  # The rows, or with packing the labels other than -100.
     collated_token_count: int
+    collated_payload: list[list[int]] = []
 
 
 class Record(Struct, tag=True, kw_only=True):
@@ -156,6 +178,8 @@ class Started(Record):
     expects_transform_faults: bool = False
     balance: Balance | None = None
     shift_labels: bool = False
+    excluded_paths: list[str] = []  # Both are those of `web`.
+    excluded_row_ids: list[int] = []
 
 
 class Joined(Record):

@@ -48,7 +48,13 @@ def has_expected_content(item, sequence_length=corpus.SEQUENCE_LENGTH):
     return is_full and item.value.token_ids == expected and [item.row_id] == item.value.row_ids[:1]
 
 
-def check_item(item, batch):
+def get_row_length(job, source, row_id):
+    """Return the offset at which the job's last range of that row stops."""
+    length = corpus.generate_rows(source)[row_id].token_count * job.is_packed + 1
+    return min(length, corpus.SEQUENCE_LENGTH) if job.has_payloads else length
+
+
+def check_item(item, batch, job):
     """Yield violation names."""
     if isinstance(value := item.value, str):
         if not has_expected_content(item):
@@ -57,8 +63,13 @@ def check_item(item, batch):
     length = len(value.token_ids) if batch.has_fragments else corpus.SEQUENCE_LENGTH
     if not has_expected_content(item, length):
         yield "content"
-    if value.next_token_id != get_next_token_id(item, corpus.generate_rows(item.source)):
+    rows, (row_id, _, stop) = corpus.generate_rows(item.source), list_token_ranges(item)[-1]
+    is_complete = stop == get_row_length(job, item.source, row_id)
+    if value.next_token_id != (None if is_complete else get_next_token_id(item, rows)):
         yield "next_token"
+    row_ids = value.row_ids if job.has_payloads else ()
+    if value.payloads != [corpus.create_payload(rows[row_id].get_fields()) for row_id in row_ids]:
+        yield "payload"
     if batch.has_fragments and (len(value.row_ids) > 1 or value.padding_token_count or not length):
         yield "fragment"
 
@@ -72,7 +83,8 @@ def check_items(history):
                 if not row_ids <= corpus.get_good_row_ids(item.source):
                     yield "bad_row_delivered", f"{context}: {item}"
                 else:
-                    yield from ((name, f"{context}: {item}") for name in check_item(item, batch))
+                    names = check_item(item, batch, history.job)
+                    yield from ((name, f"{context}: {item}") for name in names)
 
 
 get_stated_fields = attrgetter(
@@ -227,7 +239,7 @@ class DeliveryTally:
         if start > offset and not self.has_unknown_steps:
             yield "gap", f"tokens {offset} to {start} of row {row_id} of {key}"
         self.offsets[key][row_id] = stop
-        if not self.job.is_packed or stop > corpus.generate_rows(key[0])[row_id].token_count:
+        if stop == get_row_length(self.job, key[0], row_id):
             self.finished_row_ids[key].add(row_id)
 
     def check_epoch(self, source, epoch, skipped_row_ids=frozenset()):

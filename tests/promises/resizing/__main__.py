@@ -7,13 +7,15 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from tests.promises.records import LIVE_JOB_NAMES
-from tests.promises.resizing import checks, faults
+from tests.promises.records import LIVE_JOB_NAMES, SERVED_JOB_NAMES
+from tests.promises.resizing import alterations, checks, recording
+from tests.promises.resizing.history import History
 
 JOB_NAMES = (
     *("plain", "packed-mixed-repeating", "drop-last-retention"),
     *("balanced-packed-mixed", "balanced-whole-mixed", "elastic-plain", "elastic-packed-mixed"),
     *LIVE_JOB_NAMES,
+    *SERVED_JOB_NAMES,
 )
 
 
@@ -21,7 +23,7 @@ def check_job(arguments, job_name):
     """Print one line of JSON, and return whether there is a violation."""
     directory, fault_counts = arguments.output_directory / f"{job_name}-{arguments.seed}", {}
     if not directory.exists():
-        fault_counts = faults.record_job(
+        fault_counts = recording.record_job(
             job_name,
             directory,
             epoch_count=arguments.epoch_count // (2 if "mixed" in job_name else 1),
@@ -31,7 +33,10 @@ def check_job(arguments, job_name):
             seed=arguments.seed,
             has_nodes=arguments.nodes,
         )
-    summary = checks.summarize_history(checks.History(directory))
+    summary = checks.summarize_history(history := History(directory))
+    is_altered = history.job.has_changes and not summary["violations"]
+    if is_altered and (names := alterations.list_missed_violations(history)):
+        summary["violations"]["undetected_alteration"] = names
     print(json.dumps({"job": directory.name, "fault_counts": fault_counts} | summary), flush=True)
     return bool(summary["violations"])
 

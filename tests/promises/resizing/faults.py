@@ -1,32 +1,26 @@
-"""Records one elastic job on this machine, while another thread injects faults."""
+"""The faults of an elastic job's processes, network and store."""
 
-import json
-import os
 import random
+import re
 import signal
-import socket
 import threading
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, suppress
+from contextlib import closing, suppress
 
 import psutil
 from msgspec.structs import replace
 
 import exactstream
-from exactstream.checkpoint.weight_requests import read_recorded_changes
+from exactstream.checkpoint.weight_requests import WEIGHT_DIRECTORY, read_recorded_changes
 from exactstream.errors import ConfigurationError, CoordinationError
 from exactstream.storage import open_store
-from tests.faults.nodes import Node, create_network, run_script, signal_process_tree
+from tests.faults.nodes import run_script, signal_process_tree
 from tests.promises import client
 from tests.promises import records as static_records
-from tests.promises.campaign import PROXY_FAILURES, ObjectStore
-from tests.promises.exchange_faults import draw_balance
-from tests.promises.launch import NO_FAULT_OPTIONS, start_workers
-from tests.promises.peer_proxy import PeerProxy, start_thread
+from tests.promises.campaign import PROXY_FAILURES
 from tests.promises.resizing import records
-from tests.promises.resizing.trainer import Trainer
+from tests.promises.resizing.trainer import SplitServer
 
 FAULT_NAMES = (
     *("kill_worker", "kill_coordinator_host", "kill_coordinators", "kill_most_workers"),
@@ -37,28 +31,34 @@ FAULT_NAMES = (
     *("pause_store", "kill_store", "fail_store_requests"),
 )
 NETWORK_FAULT_NAMES = ("lose_power", "cut_off_node", "isolate_node_from_peers")
-MACHINE_COUNT = 4
+SERVER_FAULT_NAMES = ("kill_server", "pause_server", "stop_server", "cut_server_connections")
 
 
 class Faults:
-    """Each public method but the first two injects a fault, and returns once that has ended."""
+    """Each method with a fault's name injects it, and returns once it has ended."""
+
+    fault_names = FAULT_NAMES
 
     def __init__(self, trainer, store, worker_count, seed):
         self.trainer, self.store, self.worker_count = trainer, store, worker_count
         self.generator, self.counts = random.Random(seed), Counter()
         self.changes_weights = trainer.arguments.start.job.has_live_weights
         self._weight_threads = []
+        self._min_step = 0  # Of a rewind.
 
     def inject_faults(self, names, seconds):
         """Inject `names`, each after some steps, and then random ones, often during a recovery."""
         trainer, generator, random_names = self.trainer, self.generator, []
         deadline, names = time.monotonic() + seconds, list(names)
+        has_servers = trainer.arguments.start.job.has_split_servers
+        all_names = self.fault_names + NETWORK_FAULT_NAMES * 2 * bool(trainer.nodes)
+        all_names += SERVER_FAULT_NAMES * 2 * has_servers
         try:
             while not trainer.is_finished and (names or time.monotonic() < deadline):
+                trainer.add_workers(2 * has_servers - len(trainer.list_servers()), SplitServer)
                 if names or generator.random() < 0.6:
                     self._wait_for_steps(generator.randint(6, 25))
                 time.sleep(generator.choice([0, 0.01, 0.1, 0.4]) * generator.random())
-                all_names = FAULT_NAMES + NETWORK_FAULT_NAMES * 2 * bool(trainer.nodes)
                 random_names = random_names or generator.sample(all_names, len(all_names))
                 name = (names or random_names).pop(0)
                 if self._list_targets() and not trainer.is_finished:
@@ -79,6 +79,33 @@ class Faults:
     def wait_for_weight_changes(self):
         for thread in self._weight_threads:
             thread.join()
+
+    def audit_location(self):
+        """Record what the checkpoint location holds, and return its weight changes."""
+        self.wait_for_weight_changes()
+        trainer, location = self.trainer, self.trainer.arguments.checkpoint_location
+        trainer.add_record(client.audit_location(location, trainer.directory / "audit"))
+        trainer.add_record(records.WeightsAudited(changes := self._read_weight_changes()))
+        return changes
+
+    def kill_server(self, _):
+        self._kill_workers(self._select_servers())
+
+    def pause_server(self, _):
+        for signal_number in (signal.SIGSTOP, signal.SIGCONT):
+            for server in self.trainer.list_servers()[:1]:
+                signal_process_tree(server.process, signal_number)
+            time.sleep(self._draw_seconds() * (signal_number == signal.SIGSTOP))
+
+    def stop_server(self, _):
+        """It must return while the job goes on."""
+        for server in (servers := self._select_servers()):
+            server.process.send_signal(signal.SIGHUP)
+        self.trainer.wait_until(lambda: not any(s.is_alive for s in servers), "stopped servers")
+
+    def cut_server_connections(self, _):
+        for server in self._select_servers():
+            server.process.send_signal(signal.SIGUSR1)
 
     def kill_worker(self, worker):
         self._kill_workers([worker])
@@ -152,7 +179,8 @@ class Faults:
             is_retained = (
                 not worker.start.job.retained_checkpoint_count or worker.model.step - model.step < 3
             )
-            model = model.parent if is_retained and model.parent else model
+            has_parent = model.parent and model.parent.step >= self._min_step
+            model = model.parent if is_retained and has_parent else model
         self.trainer.next_model, self.trainer.needs_change = model, True
 
     def disagree(self, _):
@@ -168,21 +196,16 @@ class Faults:
 
     def roll_back_job(self, _):
         trainer, location = self.trainer, self.trainer.arguments.checkpoint_location
-        job, old_workers = trainer.arguments.start.job, trainer.list_workers()
+        job = trainer.arguments.start.job
         if job.retained_checkpoint_count or not (saved := exactstream.list_checkpoints(location)):
             return
         self.wait_for_weight_changes()
         self.changes_weights = False  # A later change could give abandoned steps other rows.
-        target, start_time = saved[-2:][0], time.time()
+        target = saved[-2:][0]
         keeps_steps = not (job.batch_size_target or job.has_live_weights or target.skipped_steps)
         can_skip = keeps_steps and saved[-1].step > target.step + 3
         steps = range(target.step + 1, target.step + 3) if can_skip else None
-        exactstream.roll_back_to_checkpoint(location, target.checkpoint_id, skip_steps=steps)
-        trainer.add_record(
-            static_records.RolledBack(start_time, target.checkpoint_id, list(steps or ()))
-        )
-        survivors = trainer.select_members([w for w in old_workers if w.is_usable and w.model])
-        self._replace_launch(old_workers, survivors)
+        self._roll_back_to(target, steps)
 
     def start_newer_launch(self, _):
         self._replace_launch(self.trainer.list_workers(), [])
@@ -210,7 +233,8 @@ class Faults:
 
     def lose_power(self, worker):
         run_script(f"ip link set {worker.node.name} nomaster")
-        self._kill_workers([w for w in self.trainer.list_workers() if w.node is worker.node])
+        workers = self.trainer.list_workers() + self.trainer.list_servers()
+        self._kill_workers([w for w in workers if w.node is worker.node])
         self._restore_node(worker.node, self._draw_seconds())
 
     def cut_off_node(self, worker):
@@ -251,6 +275,17 @@ class Faults:
         thread.start()
         time.sleep(generator.uniform(0, 1.3))
 
+    def _read_weight_changes(self):
+        with closing(open_store(self.trainer.arguments.checkpoint_location)) as store:
+            names = [entry.name for entry in store.list_objects(WEIGHT_DIRECTORY)]
+            # A fork continues the numbers of its original.
+            first_number = min((int(re.search(r"\d+", name)[0]) for name in names), default=1)
+            return [(c.step, c.weights) for c in read_recorded_changes(store, first_number - 1)]
+
+    def _select_servers(self):
+        servers = [server for server in self.trainer.list_servers() if server.is_open]
+        return servers[self.generator.choice([0, 0, -1]) :][: self.generator.choice([1, 2])]
+
     def _restore_node(self, node, seconds):
         nodes = self.trainer.nodes
         nodes.remove(node)
@@ -258,22 +293,40 @@ class Faults:
         run_script(f"ip link set {node.name} master switch")
         nodes.append(node)
 
-    def _replace_launch(self, old_workers, rivals):
-        """`rivals` try to start a group at once, and the other old workers after the new launch."""
-        trainer = self.trainer
-        self._victims += [worker.number for worker in old_workers]
-        name = f"launch-{len(trainer.workers)}"
-        trainer.arguments = replace(
-            trainer.arguments, start=replace(trainer.arguments.start, launch_name=name)
+    def _roll_back_to(self, target, steps):
+        trainer, location = self.trainer, self.trainer.arguments.checkpoint_location
+        old_workers, start_time = trainer.list_workers(), time.time()
+        self._victims += [worker.number for worker in old_workers + trainer.list_servers()]
+        exactstream.roll_back_to_checkpoint(location, target.checkpoint_id, skip_steps=steps)
+        trainer.add_record(
+            static_records.RolledBack(start_time, target.checkpoint_id, list(steps or ()))
         )
+        survivors = trainer.select_members([w for w in old_workers if w.is_usable and w.model])
+        self._replace_launch(old_workers, survivors)
+
+    def _switch_launch(self, checkpoint_location=None, **exclusions):
+        trainer, arguments = self.trainer, self.trainer.arguments
+        name = f"launch-{len(trainer.workers)}"
         trainer.environment = trainer.environment | {"EXACTSTREAM_RUN_ID": name}
+        trainer.arguments = replace(
+            arguments,
+            start=replace(arguments.start, launch_name=name, **exclusions),
+            checkpoint_location=checkpoint_location or arguments.checkpoint_location,
+        )
         trainer.supersedes = trainer.needs_change = True
         trainer.next_model = None
+
+    def _replace_launch(self, old_workers, rivals, **exclusions):
+        """`rivals` try to start a group at once, and the other old workers after the new launch."""
+        trainer, old_servers = self.trainer, self.trainer.list_servers()
+        self._victims += {worker.number for worker in old_workers + old_servers} - {*self._victims}
+        self._switch_launch(**exclusions)
         self._train_rival_group(rivals, 1)
         self._wait_for_steps(8)
         survivors = [w for w in old_workers if w.is_usable and w.model]
         self._train_rival_group(trainer.select_members(survivors), 2)
         self._close_workers(old_workers)
+        self._kill_workers(old_servers)
 
     def _train_rival_group(self, members, seconds):
         trainer = self.trainer
@@ -331,87 +384,3 @@ class Faults:
             for child in psutil.Process(worker.process.pid).children():
                 children += [child] * (command_substring in " ".join(child.cmdline()))
         return children
-
-
-def create_nodes(store, environment):
-    """The caller must be in new network and mount namespaces. The nodes reach the store's proxy."""
-    create_network()
-    listener = socket.create_server(("10.0.0.1", 0))
-    start_thread(
-        PeerProxy([], None).accept_connections, listener, ("127.0.0.1", store.proxy.bucket.port)
-    )
-    environment["AWS_ENDPOINT_URL"] = f"http://10.0.0.1:{listener.getsockname()[1]}"
-    return [Node(10 + index) for index in range(MACHINE_COUNT)]
-
-
-def record_reference(job_name, arguments, directory, weight_changes):
-    """One static worker without faults delivers the items that every group must deliver."""
-    options = NO_FAULT_OPTIONS | {
-        "job": job_name,
-        "epoch_count": arguments.start.job.epoch_counts["web"],
-        "corpus_location": arguments.corpus_location,
-        "checkpoint_location": directory / "reference-checkpoints",
-        "step_seconds": 0,
-        "reference": [],
-        "weight_changes": json.dumps(weight_changes),
-    }
-    start_workers("reference", 1, directory / "reference", options).wait_for_exit()
-
-
-def record_job(
-    job_name,
-    directory,
-    *,
-    epoch_count,
-    worker_count,
-    fault_names=(),
-    seconds=0,
-    seed=0,
-    has_nodes=False,
-):
-    """Return the count of each injected fault."""
-    directory.mkdir(parents=True, exist_ok=True)
-    job, seed = static_records.create_job(job_name, epoch_count), f"{job_name}/{seed}"
-    generator = random.Random(seed)
-    weights = dict(zip(job.epoch_counts, [3.0, 2.0, 1.0] if job.is_mixture else [1], strict=False))
-    balance = draw_balance(generator, job.is_packed, True) if job.is_balanced else None
-    replica_count = generator.choice([1, 1, 2])
-    start = static_records.Started(
-        job, "launch-0", 0, 0, 0, replica_count, 24, weights, False, None, True, balance=balance
-    )
-    with ExitStack() as stack:
-        if has_nodes:
-            run_script("ip link set lo up")
-        store = ObjectStore(directory, stack)
-        locations = (f"{store.bucket.url}/corpus", f"{store.bucket.url}/checkpoints")
-        arguments = records.WorkerArguments(
-            start, *locations, os.fspath(directory), True, generator.choice([1, 2])
-        )
-        environment = store.proxy.bucket.environment | generator.choice(
-            [{}, {"EXACTSTREAM_RUN_ID": "launch-0"}]
-        )
-        nodes = create_nodes(store, environment) if has_nodes else []
-        client.create_corpus(arguments.corpus_location)
-        if job.has_live_weights:  # The default prefetch can plan most of this short job.
-            arguments.prefetch_rows = generator.choice([30, 200])
-        trainer = Trainer(directory, arguments, environment, nodes, seed)
-        faults = Faults(trainer, store, worker_count, seed)
-        stack.callback(lambda: [worker.kill() for worker in trainer.workers])
-        trainer.add_workers(worker_count)
-        with ThreadPoolExecutor(1) as pool:
-            injection = pool.submit(faults.inject_faults, fault_names, seconds)
-            try:
-                trainer.train_job()
-            finally:
-                trainer.is_finished = True
-            injection.result()
-        trainer.close_workers()
-        trainer.add_record(
-            client.audit_location(arguments.checkpoint_location, directory / "audit")
-        )
-        faults.wait_for_weight_changes()
-        with closing(open_store(arguments.checkpoint_location)) as location:
-            changes = [(c.step, c.weights) for c in read_recorded_changes(location, 0)]
-        trainer.add_record(records.WeightsAudited(changes))
-        record_reference(job_name, arguments, directory, changes)
-    return faults.counts

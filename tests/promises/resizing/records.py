@@ -24,7 +24,7 @@ class WorkerArguments(Struct):
 
 
 class Request(Struct):
-    """`name` is open, join, next, save or close. A join has the keywords of `join_group`."""
+    """`name` is open, join, next, save, serve or close. A join has the keywords of `join_group`."""
 
     name: str
     keywords: dict = {}
@@ -71,6 +71,19 @@ class WeightsAudited(Record):
     changes: list[tuple[int, dict[str, float]]]
 
 
+class RowsChanged(Record):
+    """Later launches may get other rows. They withhold the steps that gave `skipped_models`."""
+
+    skipped_models: list[tuple[int, int]]
+
+
+class JobForked(Record):
+    """Later launches, rollbacks and weight changes use `checkpoint_location`."""
+
+    checkpoint_id: str
+    checkpoint_location: str
+
+
 class GroupFormed(Record):
     """The model is the ID of the group that trained it, and the count of that group's steps."""
 
@@ -96,6 +109,7 @@ class WorkerStarted(Record):
     worker: int
     start: records.Started
     multiple_of: int
+    checkpoint_location: str
 
 
 class WorkerExited(Record):
@@ -113,6 +127,8 @@ AnyRecord = (
     | ModelSaved
     | WeightsChanged
     | WeightsAudited
+    | RowsChanged
+    | JobForked
     | GroupFormed
     | FaultInjected
     | WorkerStarted

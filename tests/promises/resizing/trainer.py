@@ -33,14 +33,15 @@ class Model(NamedTuple):
 class Worker:
     """One process. `silent_until` is set while a fault keeps it from answering the trainer."""
 
-    def __init__(self, trainer, arguments, node):
+    def __init__(self, trainer, arguments, node, variables=()):
         self.trainer, self.start, self.node = trainer, arguments.start, node
         self.number, self.model, self.silent_until = arguments.start.rank, None, 0.0
         self.is_alive, self.is_reserved = True, False
         self._blocking_call = None
-        trainer.add_record(records.WorkerStarted(self.number, self.start, arguments.multiple_of))
+        fields = (self.start, arguments.multiple_of, arguments.checkpoint_location)
+        trainer.add_record(records.WorkerStarted(self.number, *fields))
         command = [sys.executable, "-m", "tests.promises.resizing.worker"]
-        environment = os.environ | trainer.environment | {"OMP_NUM_THREADS": "1"}
+        environment = os.environ | trainer.environment | {"OMP_NUM_THREADS": "1"} | dict(variables)
         environment["EXACTSTREAM_HOST"] = node.address if node else "127.0.0.1"
         if node:
             script = f'hostname {node.name} && exec "$@"'
@@ -74,9 +75,12 @@ class Worker:
         return self._blocking_call.call_id in self.trainer.replies
 
     @property
+    def is_open(self):
+        return self.open_call.call_id in self.trainer.replies
+
+    @property
     def is_usable(self):
-        is_open = self.open_call.call_id in self.trainer.replies
-        return is_open and self.is_answering and self._blocking_call.name != "close"
+        return self.is_open and self.is_answering and self._blocking_call.name != "close"
 
     def start_call(self, name, group_id=-1, step_count=0, /, **keywords):
         call = records.Call(next(self.trainer.call_ids), self.number, name, group_id, step_count)
@@ -110,6 +114,17 @@ class Worker:
                 self.trainer.add_record(reply)
         self.is_alive = False
         self.trainer.add_record(records.WorkerExited(self.number, self.process.wait()))
+
+
+class SplitServer(Worker):
+    """It never answers the trainer, and exits once `serve_splits` has returned or raised."""
+
+    def __init__(self, trainer, arguments, node):
+        variables = {"TRANSFORM_CALL_PATH": str(trainer.directory / "served-rows")}
+        super().__init__(trainer, arguments, node, variables)
+        self.silent_until = float("inf")
+        self.start_call("serve", weight=trainer.generator.choice([None, 1, 8]))
+        self.start_call("close")
 
 
 class Trainer:
@@ -152,7 +167,10 @@ class Trainer:
         workers = (w for w in self.workers if w.is_alive and w.start.launch_name == name)
         return [worker for worker in workers if worker.silent_until < float("inf")]
 
-    def add_workers(self, count):
+    def list_servers(self):
+        return [w for w in self.workers if w.is_alive and isinstance(w, SplitServer)]
+
+    def add_workers(self, count, worker_type=Worker):
         with self._changed:
             for _ in range(count):
                 start, replace = self.arguments.start, msgspec.structs.replace
@@ -162,7 +180,7 @@ class Trainer:
                 arguments = replace(self.arguments, start=start)
                 arguments.default_options = self.generator.random() < 0.5
                 node = self.generator.choice(self.nodes) if self.nodes else None
-                self.workers.append(Worker(self, arguments, node))
+                self.workers.append(worker_type(self, arguments, node))
 
     def select_members(self, workers):
         """Return workers for all replicas of some ranks, in the order of `GroupFormed.workers`."""
@@ -219,6 +237,9 @@ class Trainer:
         for worker in self.workers:
             if worker.is_alive and worker.silent_until < float("inf"):
                 worker.start_call("close")
+        self.wait_until(lambda: all(s.is_open for s in self.list_servers()), "the split servers")
+        for server in self.list_servers():  # One that has missed the last group would wait.
+            server.process.send_signal(signal.SIGHUP)
         exits = lambda: static_records.select_records([self.records], records.WorkerExited)  # noqa: E731
         self.wait_until(lambda: len(exits()) == len(self.workers), "the workers' exits")
 

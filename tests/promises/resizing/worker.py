@@ -95,6 +95,10 @@ class Worker:
             request.keywords, after_batch=self.batch, commit_after=commit_after
         ).add_done_callback(send_outcome)
 
+    def handle_serve(self, request):
+        self.loader.serve_splits(**request.keywords)
+        return {}
+
     def handle_close(self, request):
         self.loader.close()
         return {}
