@@ -68,7 +68,7 @@ def test_aborted_compute_and_pauses_are_omitted_but_not_the_waits(tmp_path):
     assert "3 kept steps in 2 groups, 1 equal" in verify_churn(log, POOL, [])
     expected = {"Goodput": 4, "Idle ranks": 2, "Padding": 2, "Joins": 1.5, "Waits": 0.3}
     assert compute_time_shares(log.steps) == pytest.approx(expected | {"Harness": 0.03})
-    first_seconds, waits = compute_lost_seconds(list_intervals(log)[1])
+    first_seconds, waits = compute_lost_seconds(list_intervals(log.entries)[1])
     assert (first_seconds, *waits) == pytest.approx((0.5, 0.1))
 
 

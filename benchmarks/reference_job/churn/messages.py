@@ -67,7 +67,10 @@ class Arrival(_Message):
 
 
 class Release(_Message):
-    """At `time`, the worker continues, or does `action`: "notice", "kill", "pause" or "close"."""
+    """At `time`, the worker continues, or does `action`: "notice", "kill", "pause" or "close".
+
+    With "log", it logs the next batch before its `Arrival`, since its host may fail after that.
+    """
 
     time: float
     action: str = ""

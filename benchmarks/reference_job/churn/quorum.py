@@ -158,7 +158,8 @@ class QuorumService:
             self._start_group(change, end_time)
             return
         self._start_time, self._arrivals = end_time, {}
-        releases = [encode_message(Release(end_time, action)) for action in ("", "notice")]
+        actions = ("log" * self._expects_failure, "notice")
+        releases = [encode_message(Release(end_time, action)) for action in actions]
         for member in self._members:
             with suppress(OSError):  # The next barrier shows a lost member.
                 member.socket.sendall(releases[self._machines[member] in self._noticed])
@@ -296,9 +297,13 @@ class QuorumService:
             orders.append(HostOrder("start", machine))
         hosts = sorted(self._hosts)
         hosts = hosts[1:] or hosts  # This service needs the first host's cores.
+        machine_counts = Counter(self._host_indices[machine] for machine in used)
         for order in orders:
             if order.action == "start":
-                self._host_indices[order.machine] = hosts[order.machine % len(hosts)]
+                self._host_indices[order.machine] = host = min(
+                    hosts, key=machine_counts.__getitem__
+                )
+                machine_counts[host] += 1
             self._hosts[self._host_indices[order.machine]].send_message(order)
         return frozenset(order.machine for order in orders)
 

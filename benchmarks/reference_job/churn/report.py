@@ -7,7 +7,7 @@ import numpy as np
 
 from benchmarks.harness.report import print_table
 from benchmarks.reference_job.churn.logs import ChurnLog
-from benchmarks.reference_job.churn.messages import ChangeEntry, StepEntry
+from benchmarks.reference_job.churn.messages import ChangeEntry, LogEntry, StepEntry
 from benchmarks.reference_job.records import COMMIT_RECORD
 from benchmarks.reference_job.report import (
     LONG_WAIT_SECONDS,
@@ -41,9 +41,9 @@ class Interval(NamedTuple):
         return first.phase_times[0][-1] if first.phase_times else first.start_time
 
 
-def list_intervals(log: ChurnLog) -> list[Interval]:
+def list_intervals(entries: list[LogEntry]) -> list[Interval]:
     intervals, world_size = [], 0
-    for entry in log.entries:
+    for entry in entries:
         if isinstance(entry, ChangeEntry):
             intervals.append(Interval(entry, world_size, []))
         elif isinstance(entry, StepEntry):
@@ -162,7 +162,7 @@ def _print_goodput(intervals: list[Interval]) -> None:
 
 
 def print_churn_report(log: ChurnLog) -> None:
-    job, intervals, requests = log.job, list_intervals(log), list_requests(log)
+    job, intervals, requests = log.job, list_intervals(log.entries), list_requests(log)
     print(f"\n{job.name}: {job.variant}, {job.gigabytes:g} GB, G = {job.global_batch_size}")
     if not intervals:
         return

@@ -27,6 +27,8 @@ SCHEDULES = {
     "notice:8:leader pause:zone return:zone kill:8:leader join notice:16 return:256 kill",
     "epoch-1024": "kill notice:zone return:zone pause:8:leader kill:616 return:632 notice "
     "kill:8:leader pause:zone return:zone kill join notice:8:leader kill:zone return:zone",
+    "epoch-1024-faults": "fail notice:zone return:zone pause:8:leader kill:616 return:640 notice "
+    "kill:8:leader pause:zone return:zone fail join:16 notice:8:leader kill:zone return:zone",
 }
 
 

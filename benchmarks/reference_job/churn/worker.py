@@ -78,7 +78,7 @@ class ChurnWorker:
     def __init__(self, job: Job, loader, timer: JoinTimer, log_file, clock_offset: float) -> None:
         self._job, self._loader, self._timer, self._log_file = job, loader, timer, log_file
         self._clock_offset = clock_offset
-        self._batch = self._group = None
+        self._batch = self._logged_batch = self._group = None
         self._buffered_bytes = 0
 
     def run_steps(self, quorum: Connection) -> None:
@@ -91,7 +91,10 @@ class ChurnWorker:
                 return
             else:
                 self._wait_for_release(order)
-                quorum.send_message(self._take_batch(self._get_time()))
+                arrival = self._take_batch(self._get_time())
+                if order.action == "log":
+                    self._log_batch()
+                quorum.send_message(arrival)
 
     def _get_time(self) -> float:
         return time.time() + self._clock_offset
@@ -172,7 +175,8 @@ class ChurnWorker:
             self._loader.save_checkpoint(after_batch=batch).add_done_callback(record_outcome)
 
     def _log_batch(self) -> None:
-        if (batch := self._batch) is not None and self._job.setup.loader_name != "null":
+        batch, logged, self._logged_batch = self._batch, self._logged_batch, self._batch
+        if batch is not None and batch is not logged and self._job.setup.loader_name != "null":
             self._log_file.write(encode_batch(batch, self._job, [batch.rows], [0]))
             if batch.step % _METRICS_INTERVAL == 0:
                 self._buffered_bytes = self._loader.get_metrics().prefetched_byte_count
@@ -196,7 +200,8 @@ def run_worker(
     timer, log_file = JoinTimer(), Path(log_path).open("ab", buffering=0)  # noqa: SIM115
     with module.create_loader(job, pool_directory, elastic=True) as loader:
         quorum.send_message(WorkerReady(machine, local_rank))
-        ChurnWorker(job, loader, timer, log_file, clock_offset).run_steps(quorum)
+        with suppress(ConnectionError):  # The service has dropped this host, or reports the exit.
+            ChurnWorker(job, loader, timer, log_file, clock_offset).run_steps(quorum)
         faulthandler.dump_traceback_later(_CLOSE_SECONDS)
     os._exit(0)  # The exit code is then known when the quorum service sees the connection close.
 
