@@ -161,8 +161,8 @@ class _OwnerPipeline(Pipeline):
             self._held_steps.clear()
 
     def _can_answer_samples(self) -> bool:
-        """An ownership that starts far ahead may build no step for a long time."""
-        return super()._can_answer_samples() or self._scheduler.count_spare_steps() >= 0
+        """The leader uses no item of a worker that has yet to pass them, so they come first."""
+        return True
 
     def _has_more_steps(self) -> bool:
         return self._built_item < self._window.stop_item and super()._has_more_steps()
