@@ -1,10 +1,15 @@
 """`max_bad_row_fraction` stops a failing job early, and tolerates clusters of bad rows."""
 
 import random
+import threading
+from unittest.mock import patch
 
 import pytest
 
 from exactstream import Loader, PackingOptions, Source, TooManyBadRowsError
+from exactstream.index import Index, open_index
+from exactstream.order.events import ProbeRequest
+from exactstream.transform.probes import load_probe_rows
 from tests.support.loader_jobs import create_corpus, start_ranks
 from tests.support.transform_jobs import TransformJob
 
@@ -95,3 +100,21 @@ def test_two_of_ten_shards_may_be_wholly_bad(job, tmp_path, bad_shards, stage):
     )
     row_ids = job.run_workers([create_worker(bad_ids.__contains__)] * 4, global_batch_size=256)
     assert sorted(row_ids) == sorted(set(range(10_000)) - bad_ids)
+
+
+def test_rate_test_reads_its_rows_concurrently_from_an_object_store(large_index_location):
+    def read_block(index, block):
+        if threading.get_ident() not in thread_ids:
+            thread_ids.add(threading.get_ident())
+            barrier.wait()
+        return original(index, block)
+
+    thread_ids, barrier, original = set(), threading.Barrier(16, timeout=30), Index.read_block
+    request = ProbeRequest("default", 0, list(range(0, ROW_COUNT, 900)), has_row_numbers=True)
+    with (
+        open_index(large_index_location) as index,
+        patch.object(Index, "has_high_latency", True),
+        patch.object(Index, "read_block", read_block),
+    ):
+        rows = load_probe_rows(request, index, lists_as_numpy=False)
+    assert [row.copy_row()["id"] for row in rows] == request.row_ids

@@ -14,6 +14,7 @@ from exactstream.order.packing.payloads import PayloadTokens
 from exactstream.order.packing.token_fields import TOKEN_FIELD
 from exactstream.order.state import ProbeResult
 from exactstream.reading.source_rows import SourceRow, decode_content, encode_content, read_rows
+from exactstream.threads import map_requests
 from exactstream.transform.caller import TransformResult
 from exactstream.transform.confirmation import is_self_contained, load_failed_rows
 from exactstream.transform.digests import compute_value_digest
@@ -28,6 +29,7 @@ _MAX_SAMPLE_ROW_BYTES = 4 << 10
 _MAX_SAMPLE_BYTES = 16 << 10  # Every worker receives and transforms this much per source.
 # Of a sample whose rows exceed the limits above. A tokenizer takes about a second for this much.
 _MAX_LONG_SAMPLE_BYTES = 1 << 20
+_RATE_TEST_READ_COUNT = 16  # Concurrent reads of one worker.
 _EXPENSIVE_ROW_SECONDS = 0.1
 _MAX_EXAMPLE_LENGTH = 4000
 
@@ -50,11 +52,21 @@ def load_probe_rows(request: ProbeRequest, index: Index, lists_as_numpy: bool) -
     if _has_usable_content(request, lists_as_numpy):
         return decode_content(index, request.row_ids, request.epoch, request.content.data)
     row_ids = request.row_ids
-    if request.has_row_numbers:
-        row_ids = index.selection.rows.find_row_ids(np.array(row_ids)).tolist()
     if not row_ids:
         return choose_sample(index, request.max_row_count)
-    return list(read_rows(index, row_ids, request.epoch))
+    if not request.has_row_numbers:
+        return list(read_rows(index, row_ids, request.epoch))
+    # Each random row of a rate test needs its own block, and the next phase waits for all of them.
+    parts = np.array_split(
+        index.selection.rows.find_row_ids(np.array(row_ids)),
+        min(len(row_ids), _RATE_TEST_READ_COUNT) if index.has_high_latency else 1,
+    )
+    results = map_requests(
+        lambda part: list(read_rows(index, part.tolist(), request.epoch)),
+        parts,
+        is_concurrent=index.has_high_latency,
+    )
+    return [row for rows in results for row in rows]
 
 
 def answer_probe(
