@@ -112,7 +112,7 @@ class LimitedStore:
     def __post_init__(self):
         self.request_times, self._handlers = [], []
         self._random = random.Random(0)
-        self._request_idle_time = self._byte_idle_time = 0.0
+        self.request_idle_time = self._byte_idle_time = 0.0
 
     def send_request(self, byte_count, handle_answer):
         """Call `handle_answer` with an error or None."""
@@ -120,8 +120,8 @@ class LimitedStore:
         if self.is_failing:
             self.clock.call_later(1, handle_answer, OSError("the store is unavailable"))
             return
-        self._request_idle_time = max(self._request_idle_time, now) + 1 / self.requests_per_second
-        self._byte_idle_time = max(self._byte_idle_time, self._request_idle_time)
+        self.request_idle_time = max(self.request_idle_time, now) + 1 / self.requests_per_second
+        self._byte_idle_time = max(self._byte_idle_time, self.request_idle_time)
         self._byte_idle_time += byte_count / self.bytes_per_second
         seconds = 0.03 * self._random.lognormvariate(0, 0.8) + 5 * (self._random.random() < 0.005)
         self._handlers.append(handle_answer)

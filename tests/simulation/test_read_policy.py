@@ -84,6 +84,15 @@ def test_workers_with_two_splits_do_not_overload_a_slowed_store(monkeypatch):
     assert sum(job.waits[1:]) == 0
 
 
+def test_minimum_bandwidth_forms_no_long_queue_in_a_small_store():
+    """Each segment of an elastic job's step log waits in that queue."""
+    job, queue_seconds = SimulatedJob(12, 256, is_packed=True), []
+    for step in range(4, 45):
+        job.run_until_step(step)
+        queue_seconds.append(job.store.request_idle_time - job.clock.time)
+    assert max(queue_seconds) < 0.75  # The limit on concurrent reads alone allows 1.04 s.
+
+
 @pytest.mark.parametrize("world_size", [96, 256])
 def test_store_that_answers_in_random_order_gets_few_hedges(world_size):
     job = SimulatedJob(world_size, SPLIT_COUNT)

@@ -11,6 +11,7 @@
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import islice
 
 from exactstream.reading.block_cache import REQUESTED
 from exactstream.reading.read_queue import ReadQueue, ReadRequest
@@ -23,6 +24,8 @@ _FILL_FACTOR = 4  # The read-ahead bandwidth divided by the consumed bandwidth.
 _MIN_FILL_FACTOR = 2  # The same for small requests, whatever they cost the store.
 _MIN_FILL_BYTES_PER_SECOND = 64 << 20  # The minimum read-ahead bandwidth of all ranks together.
 _MIN_CHARGED_BYTES = 256 << 10  # A smaller request costs a store about as much as this one.
+# Two reads of this age show a queue in the store. Only this share of the minimum then applies.
+_QUEUED_SECONDS, _QUEUED_FILL_SHARE = 0.25, 1 / 8
 _TIMER_SLACK_SECONDS = 0.05
 
 
@@ -85,6 +88,7 @@ class ReadPolicy:
         self._rank = rank
         self._world_size = world_size
         self._running: dict[ReadRequest, bool] = {}  # Whether the rank has starved throughout.
+        self._start_times: dict[ReadRequest, float] = {}  # Of the same requests, oldest first.
         self._failed: list[tuple[int, ReadRequest]] = []  # With the consumed items at that time.
         self._consumed_item_count = 0
         self._read_ahead_time, self._was_empty = -math.inf, True
@@ -103,17 +107,18 @@ class ReadPolicy:
         ):
             if taken.deadline <= urgent_deadline:
                 taken.priority.mark_blocking()
-            self._running[taken] = demand.is_starved
+            self._running[taken], self._start_times[taken] = demand.is_starved, now
             yield taken
 
     def finish_request(self, request: ReadRequest) -> None:
-        del self._running[request]
+        del self._running[request], self._start_times[request]
 
     def fail_request(self, request: ReadRequest, error: Exception) -> None:
         """Raise `error` if the consumer has waited during the whole attempt.
 
         Otherwise the request is repeated after the next step, since the store may recover in time.
         """
+        del self._start_times[request]
         if self._running.pop(request):
             raise error
         self._failed.append((self._consumed_item_count, request))
@@ -141,7 +146,9 @@ class ReadPolicy:
             return None
         consumed_rate = demand.items_per_second * demand.item_bytes
         rate = _FILL_FACTOR * consumed_rate
-        rate = max(rate, self.fill_factor * _MIN_FILL_BYTES_PER_SECOND / self._world_size)
+        is_queued = next(islice(self._start_times.values(), 1, 2), now) < now - _QUEUED_SECONDS
+        fill_factor = self.fill_factor * (_QUEUED_FILL_SHARE if is_queued else 1)
+        rate = max(rate, fill_factor * _MIN_FILL_BYTES_PER_SECOND / self._world_size)
         was_empty, self._was_empty = self._was_empty, False
         if was_empty and now > self._read_ahead_time:  # Ranks plan at the same step, so stagger.
             seconds = 2 * _MIN_CHARGED_BYTES / rate  # For a page and its first blocks.
