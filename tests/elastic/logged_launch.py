@@ -55,7 +55,7 @@ class LoggedCoordinator:
             while job.take_step():
                 job.save_checkpoint()
             for segment in job.segments:
-                self.lineage.append_segment(segment)
+                self.lineage.index_snapshot(self.lineage.append_segment(segment))
         self.log = self.lineage.read_log(item_number=0)
         while segments := self.lineage.read_segments(self.log.next_segment_number):
             for segment in segments:

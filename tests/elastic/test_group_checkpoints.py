@@ -16,6 +16,7 @@ from exactstream.checkpoint.resume import bad_row_check
 from exactstream.checkpoint.resume.run_samples import read_run_samples
 from exactstream.checkpoint.step_log.lineage_store import find_segment, read_snapshot_entries
 from exactstream.coordination.messages import DependencyResult
+from exactstream.elastic.coordinator.log_replica import LogReplica
 from exactstream.elastic.messages import NextBlocks
 from exactstream.errors import CheckpointError, StorageError
 from exactstream.order.batch_sizes import apply_world_size
@@ -23,9 +24,15 @@ from exactstream.order.events import ListedErrorType, ProbeReport, TransformNoti
 from exactstream.order.state import ProbeResult
 from exactstream.step_log import log as log_module
 from exactstream.step_log.positions import ModelPosition
-from exactstream.step_log.segments import Segment
+from exactstream.step_log.segments import SNAPSHOT_INTERVAL, Segment
 from exactstream.storage import open_store
-from tests.elastic.logged_launch import ELASTIC_JOB, JOB, LoggedCoordinator, create_static_log
+from tests.elastic.logged_launch import (
+    ELASTIC_JOB,
+    JOB,
+    LoggedCoordinator,
+    create_static_log,
+    run_task,
+)
 
 
 @pytest.fixture
@@ -274,3 +281,18 @@ def test_segment_that_follows_other_phases_is_refused(leader):
     )
     with pytest.raises(CheckpointError, match="follows phase 99"):
         log.add_segment(segment)
+
+
+def test_segment_is_usable_before_the_index_lists_its_snapshot(leader, tmp_path):
+    other = LoggedCoordinator(other_store := open_store(tmp_path / "other"))
+    index_tasks, lineage_id = [], other.lineage.lineage_id
+    replica = LogReplica(other.lineage, run_task, lambda *task: index_tasks.append(task))
+    replica.load_log(item_number=0)
+    for segment in leader.lineage.read_segments(0)[: SNAPSHOT_INTERVAL + 1]:
+        replica.append_segment(segment)
+    assert replica.log.next_segment_number == SNAPSHOT_INTERVAL + 1
+    assert read_snapshot_entries(other_store, lineage_id) == []
+    for task in index_tasks:
+        run_task(*task)
+    (entry,) = read_snapshot_entries(other_store, lineage_id)
+    assert entry.segment_number == SNAPSHOT_INTERVAL

@@ -175,7 +175,7 @@ MUTATIONS = [
     Mutation(
         "deliver_before_the_segment_is_durable",
         "elastic/coordinator/log_replica.py",
-        "self._start_request(partial(self._store.append_segment, segment), self.log.add_segment)",
+        "self._start_request(partial(self._store.append_segment, segment), self._add_appended)",
         "self._start_request(partial(self._store.append_segment, segment), bool)\n"
         "        self.log.add_segment(segment)",
         _ELASTIC_TEST,

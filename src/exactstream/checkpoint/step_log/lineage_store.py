@@ -122,13 +122,18 @@ class LineageStore:
         if is_taken or not run_requests(store, check, partial(store.create_object, name, data))[1]:
             if (stored := find_segment(store, self.lineage_id, number)) is None:
                 raise self._create_missing_error(number)
-            segment = stored
-        if segment.snapshot and number:
-            with suppress(StorageError):
-                self._extend_index(
-                    SnapshotEntry(number, segment.start_item, segment.snapshot.state.step)
-                )
+            return stored
         return segment
+
+    def index_snapshot(self, segment: Segment) -> None:
+        """Add a result of `append_segment` to the index, if it has a snapshot."""
+        if not (segment.snapshot and segment.number):
+            return
+        entry = SnapshotEntry(segment.number, segment.start_item, segment.snapshot.state.step)
+        with suppress(StorageError):
+            if entry not in (entries := read_snapshot_entries(self.store, self.lineage_id)):
+                data = encode_object(sorted([*entries, entry]))
+                self.store.write_object(get_lineage_index_name(self.lineage_id), data)
 
     def read_segments(self, first_number: int) -> list[Segment]:
         """Return some of the segments from `first_number` on, with one request if none exists."""
@@ -262,11 +267,6 @@ class LineageStore:
                 self.store.get_object_size(get_segment_name(self.lineage_id, number - 1))
         except FileNotFoundError:
             raise self._create_missing_error(number - 1) from None
-
-    def _extend_index(self, entry: SnapshotEntry) -> None:
-        if entry not in (entries := read_snapshot_entries(self.store, self.lineage_id)):
-            data = encode_object(sorted([*entries, entry]))
-            self.store.write_object(get_lineage_index_name(self.lineage_id), data)
 
     def _create_missing_error(self, number: int) -> CheckpointError:
         return CheckpointError(

@@ -211,6 +211,7 @@ class StepLogWriter:
 
 def _append_segment(lineage: LineageStore, segment: Segment) -> list[Segment]:
     """Return the stored segment, and if it is another writer's, also those that follow it."""
-    if (stored := lineage.append_segment(segment)) is segment:
+    lineage.index_snapshot(stored := lineage.append_segment(segment))
+    if stored is segment:
         return [segment]
     return [stored, *lineage.read_segments(segment.number + 1)]

@@ -323,7 +323,8 @@ class Leadership:
         if not (error := future.exception()):
             point = future.result()
             if point.lineage:
-                self._launch = point, LogReplica(point.lineage, self._submit_log_task)
+                replica = LogReplica(point.lineage, self._submit_log_task, self._submit_task)
+                self._launch = point, replica
                 return
             error = ReplayRequiredError("the step log lacks the steps of skip_steps")
         while self._complete_groups:

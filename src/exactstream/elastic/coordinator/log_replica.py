@@ -26,12 +26,16 @@ class LogReplica:
         error: That of the last request. Only a `StorageError` can be transient.
     """
 
-    def __init__(self, store: LineageStore, submit_task: SubmitTask) -> None:
+    def __init__(
+        self, store: LineageStore, submit_task: SubmitTask, submit_index_task: SubmitTask
+    ) -> None:
+        """`submit_index_task` has another queue, so that the index's requests delay no segment."""
         self.log: StepLog | None = None
         self.is_busy = self.is_stale = False
         self.error: BaseException | None = None
         self._store = store
         self._submit_task = submit_task
+        self._submit_index_task = submit_index_task
 
     def load_log(self, *, item_number: int | None = None, step: int | None = None) -> None:
         task = partial(self._store.read_log, item_number=item_number, step=step)
@@ -55,7 +59,7 @@ class LogReplica:
     def append_segment(self, segment: Segment) -> None:
         """If another coordinator has taken its number, the log gets that one's segment."""
         assert self.log
-        self._start_request(partial(self._store.append_segment, segment), self.log.add_segment)
+        self._start_request(partial(self._store.append_segment, segment), self._add_appended)
 
     def discard_log(self) -> None:
         self.log = self.error = None
@@ -66,6 +70,12 @@ class LogReplica:
 
     def _replace_log(self, log: StepLog) -> None:
         self.log, self.is_stale = log, False
+
+    def _add_appended(self, segment: Segment) -> None:
+        assert self.log
+        self.log.add_segment(segment)
+        if segment.snapshot:
+            self._submit_index_task(partial(self._store.index_snapshot, segment), lambda _: None)
 
     def _add_read_segments(self, segments: list[Segment]) -> None:
         assert self.log
