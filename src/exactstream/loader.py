@@ -18,8 +18,7 @@ from exactstream.metrics import LoaderMetrics
 from exactstream.options import BalanceOptions, BatchSizes, LoaderOptions, PackingOptions, Source
 from exactstream.order.batch_sizes import apply_targets
 from exactstream.order.state import JobSettings
-from exactstream.runtime import configuration
-from exactstream.runtime import iteration_checks as misuse
+from exactstream.runtime import configuration, iteration_checks
 from exactstream.runtime.base_run import BaseRun
 from exactstream.runtime.configuration import MAX_SPLIT_COUNT
 from exactstream.runtime.launch.failure import broadcast_errors
@@ -129,7 +128,7 @@ class Loader:
         options: LoaderOptions = _DEFAULT_OPTIONS,
     ) -> None:
         saves_checkpoints = checkpoint_location is not None and not read_only
-        misuse.check_data_loader_worker(saves_checkpoints=saves_checkpoints)
+        iteration_checks.check_data_loader_worker(saves_checkpoints=saves_checkpoints)
         if elastic:
             configuration.check_elastic_arguments(
                 rank, world_size, saves_checkpoints=saves_checkpoints
@@ -144,7 +143,7 @@ class Loader:
             set_worker_count(topology.world_size * topology.replica_count)
         self._fetch_hooks: list[Callable[[], None]] = []  # Called at the start of each `next()`.
         self._earlier_exception_key = _identify_active_exception()
-        self._pass_tracker = misuse.PassTracker(epoch_count)
+        self._pass_tracker = iteration_checks.PassTracker(epoch_count)
         with broadcast_errors(topology, options, checkpoint_location, saves_checkpoints):
             job = JobSettings(
                 sources=(),
@@ -267,7 +266,7 @@ class Loader:
             ConfigurationError: An earlier loop has reached the end of the data.
         """
         self._pass_tracker.start_pass()
-        return misuse.PassIterator(self, self._pass_tracker)
+        return iteration_checks.PassIterator(self, self._pass_tracker)
 
     def __next__(self) -> Batch:
         for hook in self._fetch_hooks:

@@ -26,6 +26,14 @@ IDLE_TIMEOUT_SECONDS = 10.0
 WAIT_SLICE_SECONDS = 0.05  # An exception that another thread injects interrupts no blocking call.
 
 
+def start_daemon_thread(
+    name: str, function: Callable[..., object], *arguments: object
+) -> threading.Thread:
+    thread = threading.Thread(None, function, f"exactstream-{name}", arguments, daemon=True)
+    thread.start()
+    return thread
+
+
 def disable_wakeup_preemption() -> None:
     """Keep the calling thread from preempting the thread that wakes it, where Linux permits that.
 

@@ -9,12 +9,8 @@ from typing import Any, cast
 from exactstream.checkpoint import names
 from exactstream.checkpoint.encoding import encode_object, read_object
 from exactstream.checkpoint.names import get_record_name
-from exactstream.checkpoint.records import (
-    CommitRecord,
-    LogRecord,
-    TakeoverRecord,
-)
-from exactstream.errors import DamagedCheckpointError
+from exactstream.checkpoint.records import CommitRecord, LogRecord, TakeoverRecord
+from exactstream.errors import ConfigurationError, DamagedCheckpointError
 from exactstream.storage import Store
 from exactstream.storage.posix.store import check_new_location
 from exactstream.storage.remote.listing_probe import write_listing_probe
@@ -215,3 +211,12 @@ def _requires_later_record(name: str, last_number: int) -> bool:
         return last_number == 0
     # A run writes the hint before any object of a checkpoint, even of an uncommitted one.
     return (names.parse_record_number(name) or 0) >= last_number
+
+
+def require_last_record(store: Store) -> LogRecord:
+    """Like `read_last_record`, but raise `ConfigurationError` if the log is empty."""
+    if (last := read_last_record(store)) is None:
+        raise ConfigurationError(
+            f"{store.location} has no commit log: no run has used it as checkpoint_location"
+        )
+    return last

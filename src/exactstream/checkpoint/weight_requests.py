@@ -11,7 +11,7 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from exactstream.checkpoint.encoding import encode_object, read_object
-from exactstream.checkpoint.log import iterate_takeovers, read_last_record
+from exactstream.checkpoint.log import iterate_takeovers, require_last_record
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.names import WEIGHT_DIRECTORY
 from exactstream.checkpoint.records import StartRecord
@@ -102,10 +102,7 @@ def write_weight_request(store: Store, weights: Mapping[str, float], step: int |
         raise ConfigurationError(f"weights must map source names to numbers, got {weights!r:.100}")
     checked = {n: float(check_number(f"weights[{n!r}]", w, 0)) for n, w in weights.items()}
     step = None if step is None else check_integer("step", step, 1, 2**62)
-    if (last := read_last_record(store)) is None:
-        raise ConfigurationError(
-            f"{store.location} has no commit log: no run has used it as checkpoint_location"
-        )
+    last = require_last_record(store)
     starts = (r for r in iterate_takeovers(store, last, 0) if isinstance(r, StartRecord))
     if (start := next(starts, None)) and start.settings:
         check_source_names(start.settings, checked)

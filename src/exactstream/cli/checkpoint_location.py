@@ -6,12 +6,13 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from datetime import UTC, datetime
 
-from exactstream.checkpoint.log import read_last_record
+from exactstream.checkpoint.log import require_last_record
 from exactstream.checkpoint.records import Checkpoint, LogRecord
 from exactstream.cli.arguments import add_storage_options, create_storage_options
 from exactstream.cli.output import add_json_option, print_json, print_line
-from exactstream.errors import ConfigurationError
 from exactstream.storage import Store, open_store
+
+_MAX_METADATA_LENGTH = 100
 
 
 def add_location_arguments(parser: argparse.ArgumentParser) -> None:
@@ -25,11 +26,7 @@ def open_location(arguments: argparse.Namespace) -> Iterator[tuple[Store, LogRec
     """Yield the store and its last log record, so that a mistyped location is an error."""
     options = create_storage_options(arguments)
     with closing(open_store(arguments.checkpoint_location, options)) as store:
-        if (last_record := read_last_record(store)) is None:
-            raise ConfigurationError(
-                f"{store.location} has no commit log: no run has used it as checkpoint_location"
-            )
-        yield store, last_record
+        yield store, require_last_record(store)
 
 
 def convert_checkpoint(checkpoint: Checkpoint) -> dict[str, object]:
@@ -52,9 +49,9 @@ def format_skipped_steps(checkpoint: Checkpoint) -> str:
     return ",".join(f"{steps.start}:{steps.stop}" for steps in checkpoint.skipped_steps) or "none"
 
 
-def format_metadata(checkpoint: Checkpoint, max_length: int = 100) -> str:
+def format_metadata(checkpoint: Checkpoint) -> str:
     text = json.dumps(checkpoint.metadata, ensure_ascii=False)
-    return text if len(text) <= max_length else f"{text[:max_length]}..."
+    return text if len(text) <= _MAX_METADATA_LENGTH else f"{text[:_MAX_METADATA_LENGTH]}..."
 
 
 def format_time(timestamp: float) -> str:

@@ -20,11 +20,7 @@ from exactstream.integrations.trainers.fixed_microbatches import (
     get_packing,
     get_sample_length,
 )
-from exactstream.integrations.trainers.trainer_state import (
-    MeshPosition,
-    get_sequence_length,
-    has_fragments,
-)
+from exactstream.integrations.trainers.trainer_state import MeshPosition, get_sequence_length
 from exactstream.loader import Loader
 from exactstream.packed_collator import PackedCollator
 from exactstream.validation import check_optional_count, check_type
@@ -115,7 +111,6 @@ class GlobalArrayBuilder:
         self._rows = _PackedRows(loader) if padding_row is None else _UnpackedRows(padding_row)
         self._sharding = sharding
         self._rows_per_shard = check_optional_count("rows_per_shard", rows_per_shard)
-        self._has_fragments = has_fragments(loader)
         self._has_even_counts = not getattr(loader._resources.balance, "unit", None)
         self._batch_size = loader.global_batch_size
 

@@ -76,6 +76,10 @@ class RowContent(Struct, frozen=True, array_like=True):
     data: bytes = b""
     lists_as_numpy: bool = False
 
+    def is_usable(self, lists_as_numpy: bool) -> bool:
+        """Return whether it has the rows as a worker with that option would decode them."""
+        return bool(self.data) and self.lists_as_numpy == lists_as_numpy
+
 
 class TransformNotice(Message, frozen=True):
     """The first event of a worker that has a transform, or resumes a job that had one."""

@@ -87,10 +87,6 @@ class QueueTable:
         queue_ids: IntArray = self._queue_ids[source_indices, columns].astype(np.int64)
         return queue_ids
 
-    def get_cells(self, queue_ids: IntArray) -> IntArray:
-        """Return each queue's flat index in a matrix of sources and columns."""
-        return self._cells[queue_ids]
-
     def list_queues(self, source_index: int) -> tuple[IntArray, IntArray]:
         """Return the IDs and the columns of a source's queues, by ascending column."""
         columns = (self._queue_ids[source_index] >= 0).nonzero()[0]

@@ -9,7 +9,7 @@ from functools import partial
 from exactstream.errors import describe_error
 from exactstream.ipc.shared_memory import SharedMemory
 from exactstream.options import TransformOptions
-from exactstream.threads import map_requests
+from exactstream.threads import map_requests, start_daemon_thread
 from exactstream.transform.call_monitor import CallRecord, CallTable
 from exactstream.transform.caller import TransformCaller, TransformResult, TransformTask
 from exactstream.transform.executor import TransformPool
@@ -56,7 +56,7 @@ class ChildPool(TransformPool):
             seconds = self.calls.sum_call_seconds()
             is_due = trigger.record_state(time.monotonic(), lead_count, seconds, max(1, self.size))
             if is_due and self._growth_lock.acquire(blocking=False):
-                threading.Thread(target=self._grow, name="exactstream-growth", daemon=True).start()
+                start_daemon_thread("growth", self._grow)
 
     def load_pillow_settings(self) -> None:
         """Give this process, which opens the rows' images, the settings of the factories."""

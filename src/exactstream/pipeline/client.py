@@ -1,7 +1,6 @@
 """The trainer's end of a pipeline that runs in a pipeline process."""
 
 import math
-import threading
 import time
 from abc import ABC, abstractmethod
 from collections import deque
@@ -26,7 +25,7 @@ from exactstream.pipeline.step_queue import (
     PipelineStatus,
     StepQueue,
 )
-from exactstream.threads import disable_wakeup_preemption
+from exactstream.threads import disable_wakeup_preemption, start_daemon_thread
 from exactstream.transform.call_monitor import CallMonitor
 from exactstream.transform.results import unpickle_result
 
@@ -133,7 +132,7 @@ class PipelineClient(ProcessClient, StepQueue):
         self._record_sizes: deque[int] = deque()  # Of the unpickled steps.
         self._demanded_step_count = 0
         self._release_counts = (0, 0)  # The last result of `_choose_release_counts`.
-        threading.Thread(target=self._run, name="exactstream-prefetch", daemon=True).start()
+        start_daemon_thread("prefetch", self._run)
         handle.link.start_receiving(self, self._handle_link_error)
 
     def describe_main_cause(self) -> str | None:

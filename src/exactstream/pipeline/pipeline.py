@@ -49,7 +49,7 @@ from exactstream.reading.tasks import RowTask
 from exactstream.storage.peer_reads import peer_reader
 from exactstream.storage.retry import find_blocking_read, timeout_handler
 from exactstream.storage.throttle import set_worker_count
-from exactstream.threads import DaemonThreadPool
+from exactstream.threads import DaemonThreadPool, start_daemon_thread
 from exactstream.transform.bad_rows import BadRowRecorder
 from exactstream.transform.executor import TransformPool
 from exactstream.transform.probe_queue import ProbeQueue
@@ -162,10 +162,9 @@ class Pipeline:
 
     def start(self, output: PipelineOutput) -> None:
         self._output = output
-        flush_progress, name = self._scheduler.flush_progress, "exactstream-progress"
+        flush_progress = self._scheduler.flush_progress  # The thread may delete the scheduler.
         self._thread.start()
-        watch_thread = partial(self._flush_while_blocked, flush_progress)
-        threading.Thread(target=watch_thread, name=name, daemon=True).start()
+        start_daemon_thread("progress", self._flush_while_blocked, flush_progress)
 
     def wake_thread(self, _future: object = None) -> None:
         self._inbox.put(None)

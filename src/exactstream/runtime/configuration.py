@@ -1,6 +1,5 @@
 """Validates the arguments of `Loader`, and opens the indexes that they name."""
 
-import logging
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
@@ -54,8 +53,6 @@ from exactstream.validation import (
 
 MAX_SPLIT_COUNT = 1 << 20
 MAX_WORLD_SIZE = 1 << 20
-
-logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)

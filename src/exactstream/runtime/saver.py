@@ -23,7 +23,7 @@ from exactstream.errors import (
 from exactstream.order.state import BadRow
 from exactstream.order.steps import Step, StepBoundary
 from exactstream.pipeline.step_queue import ResumeBlocks
-from exactstream.threads import DaemonThreadPool, disable_wakeup_preemption
+from exactstream.threads import DaemonThreadPool, disable_wakeup_preemption, start_daemon_thread
 
 _MAX_CONSECUTIVE_FAILURES = 3
 # Two commits save them all, before the checkpoint of a preemption. A store that keeps up with fast
@@ -134,7 +134,7 @@ class CheckpointSaver:
 
     def start_threads(self) -> None:
         """Python 3.12 cannot start them on demand once the loader is closing at exit."""
-        threading.Thread(target=self._report_all, name="exactstream-report", daemon=True).start()
+        start_daemon_thread("report", self._report_all)
         self._callback_thread_id = self._callback_thread.submit_task(threading.get_ident).result()
 
     def record_step(self, step: Step) -> None:

@@ -12,6 +12,7 @@ from exactstream.runtime.activity_meter import read_thread_stack
 from exactstream.runtime.delivery_counters import DeliveryCounters
 from exactstream.runtime.lifecycle import RunLifecycle
 from exactstream.runtime.static.delivery import StepDelivery
+from exactstream.threads import start_daemon_thread
 from exactstream.transform.call_monitor import CallMonitor
 
 # A worker is stalled once it has spent `_MIN_WAIT_SECONDS` of the last `_WINDOW_SECONDS` in next().
@@ -67,13 +68,9 @@ class StallMonitor:
             self._last_rows = ""
         elif not (self._sampler and self._sampler.is_alive()):
             self._wait_start_time = self._wait_start_time or now - wait_seconds
-            self._sampler = threading.Thread(
-                target=self._sample_pipeline,
-                args=(monitors, self._wait_start_time),
-                name="exactstream-stall",
-                daemon=True,
+            self._sampler = start_daemon_thread(
+                "stall", self._sample_pipeline, monitors, self._wait_start_time
             )
-            self._sampler.start()
         self.stall = self._find_training_stall(now) or self._sampled_stall
 
     def _find_training_stall(self, now: float) -> Stall | None:

@@ -252,3 +252,11 @@ def check_object_size(path: str, actual_size: int, stop: int, expected_size: int
         raise ObjectChangedError(
             f"{path} is truncated: its size is {actual_size} bytes, expected at least {stop}"
         )
+
+
+def has_object(store: Store, name: str) -> bool:
+    try:
+        store.get_object_size(name)
+    except FileNotFoundError:
+        return False
+    return True

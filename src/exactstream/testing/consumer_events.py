@@ -7,11 +7,11 @@ import sys
 import time
 from dataclasses import asdict
 from itertools import pairwise
-from pathlib import Path
 
 from exactstream.batch import Batch
 from exactstream.loader import Loader
 from exactstream.order.state import ORDER_VERSION
+from exactstream.runtime.launch.environment import read_process_start_time
 from exactstream.testing.digests import compute_row_digest, compute_token_digest
 from exactstream.testing.events import (
     LOG_FORMAT_VERSION,
@@ -28,17 +28,10 @@ def create_start_event() -> ProcessStarted:
     """Return the first event of a log."""
     return ProcessStarted(
         version=LOG_FORMAT_VERSION,
-        process_start_time=time.time() - _get_process_age_seconds(),
+        process_start_time=_get_process_start_time(),
         host=socket.gethostname(),
         pid=os.getpid(),
     )
-
-
-def _get_process_age_seconds() -> float:
-    if sys.platform != "linux":
-        return time.process_time()  # A lower bound: start-up is single-threaded.
-    start_ticks = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[19])
-    return time.clock_gettime(time.CLOCK_BOOTTIME) - start_ticks / os.sysconf("SC_CLK_TCK")
 
 
 def create_join_event(loader: Loader, settings: LoggedSettings, *, read_only: bool) -> RunJoined:
@@ -119,3 +112,9 @@ def create_exit_event(loader: Loader | None) -> ProcessFinished:
         max_rss_bytes=usage.ru_maxrss * (1 if sys.platform == "darwin" else 1024),
         metrics={} if loader is None else asdict(loader.get_metrics()),
     )
+
+
+def _get_process_start_time() -> float:
+    """Without Linux's clock, the CPU time bounds the age: start-up is single-threaded."""
+    is_linux = sys.platform == "linux"
+    return read_process_start_time() if is_linux else time.time() - time.process_time()

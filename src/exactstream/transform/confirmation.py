@@ -43,7 +43,7 @@ def is_self_contained(row: FailedRow, index: Index, lists_as_numpy: bool) -> boo
     """Return whether this worker can decode `row` as its own pipeline would, without a read."""
     if row.stored_data is not None:
         return index.find_row_decoder(row.row_id, row.format_name) is not None
-    return bool(row.content.data) and row.content.lists_as_numpy == lists_as_numpy
+    return row.content.is_usable(lists_as_numpy)
 
 
 def load_failed_rows(

@@ -37,19 +37,14 @@ _MAX_EXAMPLE_LENGTH = 4000
 def needs_read(request: ProbeRequest, index: Index, lists_as_numpy: bool) -> bool:
     if request.failed_rows:
         return not all(is_self_contained(row, index, lists_as_numpy) for row in request.failed_rows)
-    return not _has_usable_content(request, lists_as_numpy)
-
-
-def _has_usable_content(request: ProbeRequest, lists_as_numpy: bool) -> bool:
-    """Return whether the request holds the rows as this worker would decode them."""
-    return bool(request.content.data) and request.content.lists_as_numpy == lists_as_numpy
+    return not request.content.is_usable(lists_as_numpy)
 
 
 def load_probe_rows(request: ProbeRequest, index: Index, lists_as_numpy: bool) -> list[SourceRow]:
     """Return the rows of `request`. Any thread may call this, and it may wait for the store."""
     if request.failed_rows:
         return load_failed_rows(request.failed_rows, index, request.epoch, lists_as_numpy)
-    if _has_usable_content(request, lists_as_numpy):
+    if request.content.is_usable(lists_as_numpy):
         return decode_content(index, request.row_ids, request.epoch, request.content.data)
     row_ids = request.row_ids
     if not row_ids:

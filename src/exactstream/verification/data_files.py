@@ -3,7 +3,6 @@
 import io
 import json
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import suppress
 from functools import partial
 from itertools import chain, islice
 from typing import IO, Any, TypeAlias
@@ -26,6 +25,7 @@ from exactstream.formats.value_encoding import decode_value
 from exactstream.index.selection import SelectionRequest, select_files
 from exactstream.index.selection.metadata_files import look_up_companions
 from exactstream.storage import ObjectInfo, Store, open_object
+from exactstream.storage.base import has_object
 from exactstream.verification import token_files
 
 Row: TypeAlias = dict[str, Any]
@@ -138,11 +138,7 @@ def _iterate_text_rows(
 
 
 def _is_last_file(store: Store, path: str) -> bool:
-    for next_path in list_adjacent_paths(path, 1):
-        with suppress(FileNotFoundError):
-            store.get_object_size(next_path)
-            return False
-    return True
+    return not any(has_object(store, next_path) for next_path in list_adjacent_paths(path, 1))
 
 
 def _iterate_json_rows(stream: IO[bytes], columns: Sequence[str] | None) -> Iterator[Row | None]:

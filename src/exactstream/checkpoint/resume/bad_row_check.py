@@ -9,6 +9,7 @@ import xxhash
 
 from exactstream.checkpoint import names
 from exactstream.checkpoint.bad_rows import LOSS_REMEDY, read_segment
+from exactstream.checkpoint.encoding import ObjectReference
 from exactstream.checkpoint.history import CheckpointHistory
 from exactstream.checkpoint.log import read_records
 from exactstream.checkpoint.records import CheckpointEntry
@@ -37,10 +38,7 @@ class SegmentSummary(NamedTuple):
 def check_last_segment(store: Store, entry: CheckpointEntry) -> None:
     """Raise if a copy of a live location has the record of `entry`, but not its bad rows."""
     if segment := entry.last_bad_row_segment:
-        try:
-            read_segment(store, segment)
-        except DamagedCheckpointError as error:
-            raise DamagedCheckpointError(f"{error}. {_REMEDY}") from None
+        _check_segment(store, segment)
 
 
 def defer_long_check(store: Store, entry: CheckpointEntry) -> SegmentSummary:
@@ -80,10 +78,7 @@ def check_segment_names(store: Store, entry: CheckpointEntry) -> SegmentSummary:
         lineage = []
     for segment in filter(None, (ancestor.bad_row_segment for ancestor in lineage)):
         if segment.name not in stored_names:
-            try:
-                read_segment(store, segment)  # A listing can be stale.
-            except DamagedCheckpointError as error:
-                raise DamagedCheckpointError(f"{error}. {_REMEDY}") from None
+            _check_segment(store, segment)  # A listing can be stale.
             stored_names.add(segment.name)
     return SegmentSummary().add_names(stored_names)
 
@@ -99,3 +94,10 @@ def _iterate_listings(store: Store, entry: CheckpointEntry) -> Iterator[list[str
         yield store.poll_names(directories[1])
     for directory in directories:
         yield [info.name for info in store.list_objects(directory)]
+
+
+def _check_segment(store: Store, segment: ObjectReference) -> None:
+    try:
+        read_segment(store, segment)
+    except DamagedCheckpointError as error:
+        raise DamagedCheckpointError(f"{error}. {_REMEDY}") from None

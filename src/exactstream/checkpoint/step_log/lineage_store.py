@@ -17,6 +17,7 @@ from exactstream.order.state import BadRow, JobSettings, JobState
 from exactstream.step_log.log import StepLog
 from exactstream.step_log.segments import SNAPSHOT_INTERVAL, Segment
 from exactstream.storage import Store
+from exactstream.storage.base import has_object
 from exactstream.threads import map_requests
 
 _READ_COUNT = 2 * SNAPSHOT_INTERVAL  # The segments that one round of requests asks for.
@@ -262,11 +263,8 @@ class LineageStore:
 
     def _check_predecessor(self, number: int) -> None:
         """A writer that has paused could otherwise take the number of a deleted segment."""
-        try:
-            if number:
-                self.store.get_object_size(get_segment_name(self.lineage_id, number - 1))
-        except FileNotFoundError:
-            raise self._create_missing_error(number - 1) from None
+        if number and not has_object(self.store, get_segment_name(self.lineage_id, number - 1)):
+            raise self._create_missing_error(number - 1)
 
     def _create_missing_error(self, number: int) -> CheckpointError:
         return CheckpointError(

@@ -147,19 +147,19 @@ class SocketConnection(asyncio.BufferedProtocol):
     def get_silent_seconds(self) -> float:
         """Return the time since the last acknowledgment of the peer's kernel, if that is known."""
         with suppress(OSError, AttributeError):
-            get_option = self._transport.get_extra_info("socket").getsockopt
-            info = get_option(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-            return float(_TCP_INFO.unpack(info)[-1]) / 1000
+            return self._read_tcp_info()[-1] / 1000
         return float("inf")
+
+    def _read_tcp_info(self) -> tuple[int, ...]:
+        get_option = self._transport.get_extra_info("socket").getsockopt
+        return _TCP_INFO.unpack(get_option(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size))
 
     def _check_reachability(self) -> None:
         """Detect a lost machine while data is pending, when the kernel sends no keepalive packets.
 
         `TCP_USER_TIMEOUT` would also expire while a paused peer's receive window is full.
         """
-        get_option = self._transport.get_extra_info("socket").getsockopt
-        info = get_option(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-        *unanswered_counts, silent_milliseconds = _TCP_INFO.unpack(info)
+        *unanswered_counts, silent_milliseconds = self._read_tcp_info()
         seconds = close_reasons.UNREACHABLE_SECONDS
         # Window probes are up to 120 s apart, and the answer to the last may be in transit.
         if max(unanswered_counts) > 1 and silent_milliseconds > 1000 * seconds:

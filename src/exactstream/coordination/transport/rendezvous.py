@@ -10,6 +10,7 @@ import msgspec
 from exactstream.coordination.location_markers import format_marker_prefix
 from exactstream.coordination.transport.address import Address
 from exactstream.storage import Store
+from exactstream.storage.base import has_object
 
 # The keys of coordinators that commit to the location in which their address is.
 WRITER_KEY_PREFIX = "run-"
@@ -86,11 +87,7 @@ class StoreRendezvous(NamedTuple):
 
     def has_address(self, address: Address) -> bool:
         """Return whether `address` is published under exactly `key`."""
-        try:
-            self.store.get_object_size(AddressEntry(self.key, address).format_name())
-        except FileNotFoundError:
-            return False
-        return True
+        return has_object(self.store, AddressEntry(self.key, address).format_name())
 
     def list_entries(self) -> list[AddressEntry]:
         """Return the addresses under all keys."""

@@ -36,7 +36,7 @@ from exactstream.index.history.previous_build import PreviousBuild
 from exactstream.index.history.recovery import open_builds
 from exactstream.index.keys.value_keys import MAX_DUPLICATE_COUNT
 from exactstream.index.shuffled import blocks
-from exactstream.index.shuffled.objects import BLOCK_TABLE_SUFFIX, GroupManifest, unpack_block_table
+from exactstream.index.shuffled.objects import BLOCK_TABLE_SUFFIX, GroupManifest, read_block_table
 from exactstream.index.shuffled.repair import load_group_manifests
 from exactstream.index.shuffled.tombstones import GroupObjects
 from exactstream.order.shuffle import group_indices
@@ -243,8 +243,7 @@ class ReadBackTask(NamedTuple):
         return [] if is_intact else [name]
 
     def _check_blocks(self, store: Store, name: str) -> bool:
-        data = store.read_object(name + BLOCK_TABLE_SUFFIX)
-        table = unpack_block_table(layout.decode_object(data, list[bytes], name))
+        table = read_block_table(store, name)
         buckets = self.group.list_buckets(self.object_number)
         offset, stop_offset = (
             GroupObjects(self.group, self.files)

@@ -20,6 +20,7 @@ from exactstream.formats.base import Block, IntArray
 from exactstream.index import layout
 from exactstream.index.reading.reader import Index, read_root
 from exactstream.order.state import Exclusions, Partition
+from exactstream.threads import start_daemon_thread
 
 logger = logging.getLogger(__name__)
 
@@ -98,7 +99,7 @@ class GrowingIndex:
                 except Exception as error:
                     future.set_exception(error)
 
-            threading.Thread(target=run_wait, name="exactstream-partition", daemon=True).start()
+            start_daemon_thread("partition", run_wait)
         return None
 
     def get_finished_build(self, reason_to_wait: str = "") -> Index:

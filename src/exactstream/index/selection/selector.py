@@ -39,6 +39,7 @@ from exactstream.index.selection.manifests import read_manifests
 from exactstream.index.selection.parent_tables import read_parent_manifests
 from exactstream.index.selection.unreadable_files import find_unreadable_files
 from exactstream.storage import MissingLocationError, ObjectVersion, StorageOptions, Store
+from exactstream.storage.base import has_object
 from exactstream.threads import map_requests
 
 _MAX_LISTED_CONFLICTS = 20
@@ -198,9 +199,7 @@ class _Selector:
         """A listing shows the marker `a.parquet/` of an empty directory as an empty `a.parquet`."""
 
         def check_object(path: str) -> None:
-            try:
-                self._store.get_object_size(path)
-            except FileNotFoundError:
+            if not has_object(self._store, path):
                 self._ignore_file(path, "directory marker")
 
         if self._store.is_remote:

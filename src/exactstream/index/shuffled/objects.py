@@ -71,6 +71,11 @@ def read_group_manifests(
     return manifests, keys - {manifest.group.key for manifest in manifests}
 
 
+def read_block_table(store: Store, object_name: str) -> IntArray:
+    data = store.read_object(object_name + BLOCK_TABLE_SUFFIX)
+    return unpack_block_table(decode_object(data, list[bytes], object_name))
+
+
 def unpack_block_table(columns: list[bytes]) -> IntArray:
     """Return a matrix with the page columns of each block."""
     return np.stack(pages.unpack_columns(IndexPage(columns=columns)), axis=1, dtype="<i8")

@@ -17,7 +17,7 @@ from exactstream.index.deletion.tombstone_list import Tombstones, read_tombstone
 from exactstream.index.file_table import IndexedFile, compute_file_offsets
 from exactstream.index.shuffled import blocks
 from exactstream.index.shuffled.buckets import GroupBuckets
-from exactstream.index.shuffled.objects import BLOCK_TABLE_SUFFIX, unpack_block_table
+from exactstream.index.shuffled.objects import read_block_table
 from exactstream.index.subsets import compute_subset_chunks
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.shuffle import IntArray, compute_offsets
@@ -141,8 +141,7 @@ class GroupObjects:
         except FileNotFoundError:
             return None
         try:
-            data = store.read_object(name + BLOCK_TABLE_SUFFIX)
-            table = unpack_block_table(layout.decode_object(data, list[bytes], name))
+            table = read_block_table(store, name)
         except (FileNotFoundError, DataError) as error:
             raise BlockTableError(f"{store.location}/{name} has no intact block table") from error
         block_count = min(rows.row_count, len(table))

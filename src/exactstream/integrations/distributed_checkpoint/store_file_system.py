@@ -10,6 +10,7 @@ from torch.distributed.checkpoint.filesystem import FileSystem
 
 from exactstream.integrations.trainers.model_files import check_mounted, sync_entry
 from exactstream.storage import Location, Store, open_object
+from exactstream.storage.base import has_object
 from exactstream.storage.temporary_file import open_temporary_file
 
 
@@ -66,11 +67,7 @@ class StoreFileSystem(FileSystem):
         """Do nothing: a store creates the directories of each object that it writes."""
 
     def exists(self, path: Location) -> bool:
-        try:
-            self._store.get_object_size(os.fspath(path))
-        except FileNotFoundError:
-            return False
-        return True
+        return has_object(self._store, os.fspath(path))
 
     def rm_file(self, path: Location) -> None:
         self._store.delete_objects([os.fspath(path)])

@@ -25,13 +25,13 @@ from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.records import Checkpoint
 from exactstream.checkpoint.resume.rollback_guard import check_rollback_holds
 from exactstream.errors import CheckpointError, redact_locations, redact_secrets
-from exactstream.integrations.trainers.attributes import override_attribute
+from exactstream.integrations.trainers.attributes import override_attribute, wrap_methods
 from exactstream.integrations.trainers.model_directory import (
     ModelDirectory,
     fence_directories,
     restore_replaced_models,
 )
-from exactstream.integrations.trainers.model_files import sync_entry, sync_tree
+from exactstream.integrations.trainers.model_files import sync_model
 from exactstream.integrations.trainers.model_objects import (
     BACKUP_DIRECTORY,
     ModelObject,
@@ -186,20 +186,16 @@ class CheckpointWriter:
     @contextmanager
     def intercept_calls(self) -> Iterator[None]:
         strategy = self._trainer.strategy
-        with ExitStack() as overrides:
-            for target, name, wrapper in (
-                (
-                    self._plugin if self._async_plugin else strategy,
-                    "save_checkpoint",
-                    self._write_model,
-                ),
-                (strategy, "save_checkpoint", self._start_save),
-                (strategy, "remove_checkpoint", self._remove_checkpoint),
-            ):
-                wrapped = partial(wrapper, getattr(target, name))
-                overrides.enter_context(override_attribute(target, name, wrapped))
-            overrides.callback(self._wait_for_writes)  # They need the loader's store.
-            yield
+        writer = self._plugin if self._async_plugin else strategy
+        with wrap_methods(
+            (writer, "save_checkpoint", self._write_model),
+            (strategy, "save_checkpoint", self._start_save),
+            (strategy, "remove_checkpoint", self._remove_checkpoint),
+        ):
+            try:
+                yield
+            finally:
+                self._wait_for_writes()  # They need the loader's store.
 
     def _start_save(
         self, save: Callable[..., None], checkpoint: Any, filepath: Any, **kwargs: Any
@@ -304,8 +300,7 @@ class CheckpointWriter:
 
     def _confirm_file(self, path: Any, checkpoint_id: str) -> None:
         if (local_path := _get_local_path(path)) and local_path.exists():
-            sync_tree(local_path)
-            sync_entry(local_path)
+            sync_model(local_path)
         elif self._is_standard and checkpoint_id.encode() not in read_pickle(path):
             raise CheckpointError(
                 f"Lightning has not written {redact_secrets(str(path))}. Check the permissions, "
@@ -381,8 +376,7 @@ class FinalSaveRecorder:
         if is_standard and checkpoint_id.encode() not in read_pickle(filepath):
             return
         if local_path and local_path.exists():  # Another plugin may write elsewhere.
-            sync_tree(local_path)
-            sync_entry(local_path)
+            sync_model(local_path)
         with closing(open_store(self._location, self._storage_options)) as store:
             if read_last_record(store):  # Unless the user has deleted the finished job.
                 path = redact_locations(str(filepath))

@@ -5,8 +5,8 @@ step in an epoch that it has resumed.
 """
 
 from collections import deque
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from collections.abc import Callable
+from contextlib import AbstractContextManager
 from functools import partial
 from typing import Any, cast
 
@@ -14,7 +14,7 @@ import torch
 from lightning.pytorch import Trainer
 from lightning.pytorch.callbacks import ModelCheckpoint
 
-from exactstream.integrations.trainers.attributes import override_attribute
+from exactstream.integrations.trainers.attributes import override_attribute, wrap_methods
 from exactstream.integrations.trainers.trainer_state import PlateauState
 
 _SAVE_HOOK_NAMES = ("on_train_batch_end", "on_validation_end", "on_train_epoch_end")
@@ -46,8 +46,7 @@ class PlateauSchedule:
             stepped_batch_count=self._stepped_batch_count,
         )
 
-    @contextmanager
-    def intercept_calls(self) -> Iterator[None]:
+    def intercept_calls(self) -> AbstractContextManager[None]:
         epoch_loop = self._loop.epoch_loop
         wrappers: list[tuple[object, str, Callable[..., None]]] = [
             (epoch_loop, "update_lr_schedulers", self._step_schedulers),
@@ -58,11 +57,7 @@ class PlateauSchedule:
         for callback in cast(Any, self._trainer).callbacks:
             if isinstance(callback, ModelCheckpoint):
                 wrappers += [(callback, name, self._defer_save) for name in _SAVE_HOOK_NAMES]
-        with ExitStack() as overrides:
-            for target, name, wrapper in wrappers:
-                wrapped = partial(wrapper, getattr(target, name))
-                overrides.enter_context(override_attribute(target, name, wrapped))
-            yield
+        return wrap_methods(*wrappers)
 
     def _defer_save(self, hook: Callable[..., None], *args: Any, **kwargs: Any) -> None:
         if not self._trainer.sanity_checking:

@@ -21,7 +21,7 @@ from exactstream.integrations.trainers.model_directory import (
     fence_directories,
     restore_replaced_models,
 )
-from exactstream.integrations.trainers.model_files import list_directory, sync_entry, sync_tree
+from exactstream.integrations.trainers.model_files import list_directory, sync_model
 from exactstream.integrations.trainers.saved_models import find_saved_model
 from exactstream.integrations.trainers.trainer_state import (
     get_checkpoint_store,
@@ -160,8 +160,7 @@ class MegatronCheckpoints:
                 log.write(log_path.read_bytes())
             log_path.unlink()
         if (state_path := Path(get_args().dataloader_save, name)).exists():
-            sync_tree(state_path)
-            sync_entry(state_path)
+            sync_model(state_path)
         previous = _read_tracked_iteration(directory.path)
         trackers = [path.name for path in list_directory(staging_directory) if path.name != name]
         directory.publish_entries(staging_directory, name, *trackers)

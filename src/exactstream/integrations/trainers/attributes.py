@@ -1,7 +1,8 @@
 """Replaces an attribute of a trainer that offers no hook."""
 
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from functools import partial
 
 
 @contextmanager
@@ -16,3 +17,13 @@ def override_attribute(target: object, name: str, value: object) -> Iterator[Non
             setattr(target, name, original)
         else:
             delattr(target, name)
+
+
+@contextmanager
+def wrap_methods(*wrappers: tuple[object, str, Callable[..., object]]) -> Iterator[None]:
+    """Within the block, each wrapper replaces a target's method, and gets it as first argument."""
+    with ExitStack() as overrides:
+        for target, name, wrapper in wrappers:
+            wrapped = partial(wrapper, getattr(target, name))
+            overrides.enter_context(override_attribute(target, name, wrapped))
+        yield

@@ -8,6 +8,7 @@ from torch import distributed
 
 from exactstream.errors import ConfigurationError, CoordinationError
 from exactstream.integrations.trainers.fixed_microbatches import Microbatches
+from exactstream.threads import start_daemon_thread
 
 # The receiving thread waits through evaluations and saves. `receive_step` detects a hang.
 _GROUP_TIMEOUT = timedelta(days=7)
@@ -43,12 +44,7 @@ class StepBroadcast:
         self._error: Exception | None = None
         self._condition = threading.Condition()
         self._has_ended = False
-        self._receiver: threading.Thread | None = None
-        if not is_sender:
-            self._receiver = threading.Thread(
-                target=self._receive_steps, name="exactstream-steps", daemon=True
-            )
-            self._receiver.start()
+        self._receiver = None if is_sender else start_daemon_thread("steps", self._receive_steps)
 
     def send_step(self, step: Microbatches) -> None:
         """Send a step. An empty one ends the stream."""

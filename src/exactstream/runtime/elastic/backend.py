@@ -20,8 +20,7 @@ from exactstream.elastic.member.group import JoinRequest
 from exactstream.elastic.messages import GroupStart, ModelPosition, ReplayRequiredError
 from exactstream.errors import CheckpointError, ConfigurationError, GroupError
 from exactstream.metrics import LoaderMetrics
-from exactstream.runtime import configuration
-from exactstream.runtime import iteration_checks as misuse
+from exactstream.runtime import configuration, iteration_checks
 from exactstream.runtime.backend import LoaderBackend
 from exactstream.runtime.balance import warn_about_idle_ranks
 from exactstream.runtime.elastic.delivery import GroupDelivery
@@ -161,7 +160,7 @@ class ElasticBackend(LoaderBackend):
             run.lifecycle.check_running()
             raise GroupError("an elastic loader delivers batches only after join_group")
         if not counters.has_iterated:
-            misuse.check_caller()
+            iteration_checks.check_caller()
         run.saver.check_failures()
         entry = None
         counters.start_wait()

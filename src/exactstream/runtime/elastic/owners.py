@@ -48,7 +48,7 @@ class _PipelineProxy:
 class OwnerRuntime(OwnerSet):
     """An `OwnerSet` with real pipelines. The network thread, which `call_soon` reaches, uses it.
 
-    One thread passes its orders to the pipelines, because opening an index or a pipeline can block.
+    One thread passes its commands to the pipelines, since opening an index or a pipeline can block.
     Another unpickles their steps and calls `row_cost`. `fail` gets an error that ends the worker.
     """
 
@@ -69,7 +69,7 @@ class OwnerRuntime(OwnerSet):
         self._pipeline_count = 0
         self._outputs: deque[tuple[int, PipelineOutput]] = deque()
         self._is_flush_scheduled = False
-        self._order_thread = DaemonThreadPool(1, "orders")
+        self._command_thread = DaemonThreadPool(1, "commands")
         self._step_thread = DaemonThreadPool(1, "offers")
         self._group, self.call_monitors = resources.launcher.start_group(
             self._indexes, self._receive_output, fail
@@ -77,15 +77,15 @@ class OwnerRuntime(OwnerSet):
 
     def handle_group_start(self, message: GroupStart) -> None:
         if message.state:
-            self._submit_order(self._select_sources, message.state)
+            self._submit_command(self._select_sources, message.state)
         super().handle_group_start(message)
 
     def call_group(self, method_name: str, *arguments: object) -> None:
-        self._submit_order(self._group.call_group, method_name, *arguments)
+        self._submit_command(self._group.call_group, method_name, *arguments)
 
     def wait_for_indexes(self) -> dict[str, Index]:
         """Return the builds of the job's sources, with its exclusions."""
-        self._order_thread.submit_task(lambda: None).result()  # It may be selecting them.
+        self._command_thread.submit_task(lambda: None).result()  # It may be selecting them.
         return self._indexes
 
     def transform_rows(self, source_index: int, epoch: int, row_ids: list[int]) -> list[Any]:
@@ -110,7 +110,7 @@ class OwnerRuntime(OwnerSet):
         )
 
     def close(self) -> None:
-        self._order_thread.close()
+        self._command_thread.close()
         self._step_thread.close()
         super().close()
         self._group.close()
@@ -120,16 +120,16 @@ class OwnerRuntime(OwnerSet):
     ) -> _PipelineProxy:
         self._pipeline_count = number = self._pipeline_count + 1
         self.proxies[number] = _PipelineProxy(self, number, send_outputs, grant.start_item)
-        self._submit_order(self._select_sources, grant.state)
+        self._submit_command(self._select_sources, grant.state)
         arguments = (grant.split_ids, grant.state, grant.start_item, grant.starting_split_count)
         self.call_group("start_pipeline", number, *arguments)
         return self.proxies[number]
 
-    def _submit_order(self, function: Callable[..., None], *arguments: object) -> None:
-        future = self._order_thread.submit_task(partial(function, *arguments))
-        future.add_done_callback(self._check_order)
+    def _submit_command(self, function: Callable[..., None], *arguments: object) -> None:
+        future = self._command_thread.submit_task(partial(function, *arguments))
+        future.add_done_callback(self._check_command)
 
-    def _check_order(self, future: Future[None]) -> None:
+    def _check_command(self, future: Future[None]) -> None:
         if not future.cancelled() and isinstance(error := future.exception(), Exception):
             self._fail(error)
 

@@ -9,7 +9,6 @@ import os
 import random
 import secrets
 import struct
-import threading
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
@@ -23,6 +22,7 @@ from exactstream.errors import ExactStreamError
 from exactstream.runtime.launch.environment import read_process_start_time
 from exactstream.storage import Location, Store
 from exactstream.storage.urls import parse_url
+from exactstream.threads import start_daemon_thread
 
 _MIN_OBJECT_COUNT = 9  # Fewer cost a machine about as many requests as a bundle.
 _HEADER = struct.Struct("<dQ")  # When the reads began, and the checksum of the rest.
@@ -57,7 +57,7 @@ class RootBundle:
         if objects is None:
             read_time, objects = time.time(), read_originals()
             write_bundle = partial(self._write_bundle, read_time, objects)
-            threading.Thread(target=write_bundle, name="exactstream-roots", daemon=True).start()
+            start_daemon_thread("roots", write_bundle)
         _last_read_times[self._name] = time.time()
         return objects
 

@@ -7,7 +7,6 @@ them itself.
 import os
 import socket
 import sys
-import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Sequence
@@ -26,7 +25,7 @@ from exactstream.runtime.launch.environment import detect_run_id, read_process_s
 from exactstream.runtime.launch.root_bundle import RootBundle, can_bundle
 from exactstream.storage import Location, StorageOptions, Store, open_store
 from exactstream.storage.locations import compute_storage_key
-from exactstream.threads import map_requests
+from exactstream.threads import map_requests, start_daemon_thread
 
 _MIN_WORKER_COUNT = 9  # A smaller job's reads do not load a store.
 _IDLE_TIMEOUT_SECONDS = 2.0
@@ -127,8 +126,7 @@ def _read_and_serve(
 ) -> list[bytes]:
     try:
         roots = read()
-        arguments, name = (listener, msgspec.msgpack.encode(roots), worker), "exactstream-roots"
-        threading.Thread(target=_serve_roots, args=arguments, name=name, daemon=True).start()
+        start_daemon_thread("roots", _serve_roots, listener, msgspec.msgpack.encode(roots), worker)
     except BaseException:
         listener.close()
         raise

@@ -10,7 +10,7 @@ from exactstream.checkpoint.resume.logged_resume import RequestedStep
 from exactstream.errors import ConfigurationError
 from exactstream.metrics import LoaderMetrics
 from exactstream.order.steps import StepBoundary
-from exactstream.runtime import iteration_checks as misuse
+from exactstream.runtime import iteration_checks
 from exactstream.runtime.backend import LoaderBackend
 from exactstream.runtime.metrics import collect_metrics
 from exactstream.runtime.resources import LoaderResources
@@ -56,9 +56,11 @@ class StaticBackend(LoaderBackend):
         run, resources = self.run, self.resources
         if self._needs_world_size_check:
             world_size = resources.topology.world_size
-            self._needs_world_size_check = not misuse.check_detected_world_size(world_size)
+            self._needs_world_size_check = not iteration_checks.check_detected_world_size(
+                world_size
+            )
         if not run.delivery.has_iterated:
-            misuse.check_caller()
+            iteration_checks.check_caller()
             self._state.check_implicit_resume(run)
         reference = run.boundary_references.advance_reference(run.delivery.boundary)
         if (entry := run.delivery.take_step()) is None:

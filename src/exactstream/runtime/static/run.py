@@ -2,7 +2,6 @@
 
 import logging
 import os
-import threading
 from functools import partial
 from typing import Any
 
@@ -32,11 +31,7 @@ from exactstream.runtime.balance import warn_about_idle_ranks
 from exactstream.runtime.base_run import BaseRun
 from exactstream.runtime.launch.failure_check import LaunchFailureCheck
 from exactstream.runtime.launch.replaced_indexes import select_indexes
-from exactstream.runtime.launch.setup import (
-    create_rendezvous,
-    create_run_log,
-    release_subkey,
-)
+from exactstream.runtime.launch.setup import create_rendezvous, create_run_log, release_subkey
 from exactstream.runtime.lifecycle import RunState
 from exactstream.runtime.original_check import OriginalCheck
 from exactstream.runtime.resources import LoaderResources
@@ -51,6 +46,7 @@ from exactstream.runtime.static.skip_replay import (
     create_replay_pipeline,
     explain_data_error,
 )
+from exactstream.threads import start_daemon_thread
 from exactstream.transform.call_monitor import CallMonitor
 
 _KEPT_STEP_SHARE = 1 / 8  # Of `max_bytes`, for replayed steps that the run then delivers.
@@ -253,9 +249,7 @@ class Run(BaseRun):
             logger.info("Reading up to step %d to find the rows of skip_steps", task.stop_step)
         max_byte_count = _KEPT_STEP_SHARE * self._resources.options.prefetch.max_bytes
         replay = SkipReplay(task, self.delivery.boundary, max_byte_count)
-        threading.Thread(
-            target=self._replay_steps, args=[replay], name="exactstream-replay", daemon=True
-        ).start()
+        start_daemon_thread("replay", self._replay_steps, replay)
 
     def start_run(self, checkpoint: CheckpointEntry | None, run_number: int) -> None:
         self.resumed_checkpoint = checkpoint.to_checkpoint() if checkpoint else None
