@@ -3,6 +3,7 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 from hashlib import md5
+from types import SimpleNamespace
 
 import pytest
 
@@ -46,6 +47,31 @@ def test_blocking_requests_precede_read_ahead():
     now = throttle.admit_request(0) + 1e-6
     assert throttle.admit_request(now, is_blocking=False)
     assert not throttle.admit_request(now)
+
+
+@pytest.mark.parametrize("is_blocking", [False, True])
+@pytest.mark.parametrize("rival_count", [0, 1])
+@pytest.mark.parametrize("worker_count", [1, 16_384])
+def test_request_at_the_longest_interval_reaches_a_recovered_store(
+    monkeypatch, worker_count, rival_count, is_blocking
+):
+    """A rival takes the next admission, and succeeds after 0.3 s."""
+    set_worker_count(worker_count)
+    monkeypatch.setattr("exactstream.storage.throttle.draw_fraction", lambda: 0.0)
+    now = list_request_times(throttle := Throttle(), lambda *_: True, 100)[-1]
+    rival_times = []
+
+    def wait(seconds):
+        nonlocal now
+        now += seconds + 1e-6
+        if len(rival_times) < rival_count and not throttle.admit_request(now):
+            rival_times.append(now)
+        elif rival_times and throttle.is_active and now > rival_times[0] + 0.3:
+            throttle.record_response(rival_times[0], now, is_rejected=False)
+
+    monkeypatch.setattr("exactstream.storage.throttle.time", SimpleNamespace(monotonic=lambda: now))
+    throttle.wait_for_admission(SimpleNamespace(wait=wait), is_blocking=is_blocking)
+    assert len(rival_times) == rival_count
 
 
 def test_concurrent_requests_share_one_backoff():

@@ -52,7 +52,9 @@ class Throttle:
         # One interval always fits, so that no read times out without asking a recovered store.
         deadline = time.monotonic() + MAX_BACKOFF_SECONDS + 1.5 * self._interval_seconds
         while seconds := self.admit_request(time.monotonic(), is_blocking=is_blocking):
-            if time.monotonic() + seconds > deadline or closed.wait(min(seconds, _POLL_SECONDS)):
+            # The response to another request can end the interval, but not a `Retry-After`.
+            is_late = max(time.monotonic(), self._resume_time) > deadline
+            if is_late or closed.wait(min(seconds, _POLL_SECONDS)):
                 raise TransientError("HTTP 429 or 503, for the previous requests")
 
     def admit_request(self, now: float, *, is_blocking: bool = True) -> float:
