@@ -5,10 +5,14 @@ import os
 import sys
 import threading
 import traceback
+from concurrent.futures import ThreadPoolExecutor
+from queue import SimpleQueue
 
 import pytest
 
-from exactstream.runtime.activity_meter import read_thread_stack
+from exactstream.runtime.activity_meter import ActivityMeter, read_thread_stack
+from exactstream.runtime.delivery_counters import DeliveryCounters
+from tests.support.loader_jobs import wait_until
 
 
 @pytest.mark.skipif(sys.version_info >= (3, 12), reason="no allocation starts a collection")
@@ -64,3 +68,29 @@ def test_fork_during_the_walk_collects_garbage(monkeypatch):
 
     call_during_walk(monkeypatch, run_fork)
     assert statuses == [0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it also computes in those frames")
+def test_wait_in_the_backward_pass_of_ddp_counts_as_a_collective_call():
+    """Like DDP's reducer, the hook waits without a Python frame."""
+    torch = pytest.importorskip("torch")
+    counters, gradients = DeliveryCounters(), SimpleQueue()
+    (weight := torch.ones(1, requires_grad=True)).register_hook(gradients.get)
+
+    def train():
+        counters.consumer_thread_id, counters.training_start_time = threading.get_ident(), 1.0
+        weight.sum().backward()
+
+    def is_in_backward():
+        stack = read_thread_stack(counters.consumer_thread_id, 1)
+        return any(code.co_name == "_engine_run_backward" for code, _ in stack)
+
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(train)
+        try:
+            wait_until(lambda: is_in_backward() or future.done())
+            is_collective = ActivityMeter(counters).is_in_collective()
+        finally:
+            gradients.put(None)
+    future.result()
+    assert is_collective
