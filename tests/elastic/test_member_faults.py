@@ -10,10 +10,13 @@ from contextlib import ExitStack
 import pytest
 
 from exactstream import BalanceOptions, Loader, list_checkpoints
+from exactstream.checkpoint.log import read_last_record
 from exactstream.checkpoint.status import read_run_status
+from exactstream.cli.status import get_job_state
 from exactstream.elastic.transport.network import ElasticNetwork
 from exactstream.errors import DataError, GroupError
 from exactstream.exchange import peers
+from exactstream.storage import open_store
 from tests.index.reading.test_originals import create_index
 from tests.support.balanced_jobs import get_row_length
 from tests.support.loader_jobs import wait_until
@@ -175,3 +178,16 @@ def test_last_member_waits_for_a_slow_write_of_the_final_status(
         next(loader)
         fault_proxy.set_faults(latency_seconds=1.2, method="PUT", path_substring="/status/")
     assert read_run_status(bucket.url).closed_ranks == [0]
+
+
+@pytest.mark.parametrize(("step_count", "state"), [(None, "closed"), (3, "running")])
+def test_job_is_closed_although_a_rank_outlasts_the_coordinator(create_job, step_count, state):
+    job = create_job()
+    job.join_group(job.start_workers(2))
+    job.train(step_count)
+    job.members[0].loader.close()
+    location = job.arguments["checkpoint_location"]
+    status, record = read_run_status(location), read_last_record(open_store(location))
+    assert status.closed_ranks == [0]
+    assert get_job_state(record, status, status.time) == state
+    assert get_job_state(record, status, status.time + 60) == "closed"

@@ -43,6 +43,7 @@ class RunStatus(Struct, frozen=True):
     idle_fraction: float | None = None  # That of `LoaderMetrics`.
     lineage_id: str | None = None  # Of the run's step log, once it has opened that.
     timeline: Timeline | None = None
+    is_final: bool = False  # An elastic coordinator's host has closed before some other ranks.
 
     def add_timeline(self, timeline: Timeline) -> "RunStatus":
         """Return this status with `timeline`, and with the slow ranks that it names."""

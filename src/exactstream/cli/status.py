@@ -42,7 +42,7 @@ _RATE_SECONDS = 60.0  # The step rate and the goodput are means over this time.
 _CLEAR_SCREEN = "\x1b[H\x1b[2J"
 _STATE_DESCRIPTIONS = {
     "running": "running",
-    "closed": "closed: every rank has closed its loader",
+    "closed": "closed: the job has closed its loaders",
     "failed": "failed",
     "rolled_back": "rolled back: no run has started since",
     "forked": "forked: no run has started since",
@@ -163,7 +163,10 @@ def get_job_state(last_record: LogRecord, run: RunStatus | None, current_time: f
         return "failed"
     if run and len(run.closed_ranks) >= run.world_size:
         return "closed"
-    if current_time - (run.time if run else last_record.time) > _UNRESPONSIVE_SECONDS:
+    is_outdated = current_time - (run.time if run else last_record.time) > _UNRESPONSIVE_SECONDS
+    if run and run.is_final and (is_outdated or run.stop_step is not None):
+        return "closed"  # Before the end of the data, the other ranks could have formed a group.
+    if is_outdated:
         return "unresponsive"
     return "running" if run else "starting"
 

@@ -44,7 +44,7 @@ from exactstream.order.batch_sizes import apply_world_size
 UNKNOWN_ITEM = -1  # As a position's `item_number`, while the log has not reached its step.
 _STALL_SECONDS = 0.25
 _FINAL_STATUS_SECONDS = 1.0  # How long the coordinator's closing host waits for the others.
-_FINAL_WRITE_SECONDS = 5.0  # How much longer it waits for the store, once all have closed.
+_FINAL_WRITE_SECONDS = 5.0  # How much longer it waits for the store, once the group has ended.
 
 
 class Group:
@@ -53,7 +53,7 @@ class Group:
     Attributes:
         members: The workers that are still in the group.
         checkpoints: Set by the creator.
-        has_final_status: Whether the store has a status in which it `is_closed`.
+        has_final_status: Whether the store has a status in which it `has_ended`.
     """
 
     checkpoints: GroupCheckpoints
@@ -113,10 +113,15 @@ class Group:
         self._has_new_acks = self.has_final_status = False
         self._final_steps: dict[int, int] = {}  # Of the members that have closed; 0 after errors.
         self._host_exit_time = math.inf
+        self._host_step = 0  # Set once a host that ends the job stops waiting for the others.
 
     @property
     def is_closed(self) -> bool:
         return len(self._final_steps) == self.settings.worker_count
+
+    @property
+    def has_ended(self) -> bool:
+        return self.is_closed or self._host_step > 0
 
     def find_index(self, worker: Worker) -> int | None:
         index = self._indices.get(worker.worker_id)
@@ -232,7 +237,9 @@ class Group:
             hosted = self.members[index].hello.hosted
             if hosted and hosted.address.coordinator_id == coordinator_id:
                 self._host_exit_time = min(self._host_exit_time, now + _FINAL_STATUS_SECONDS)
-                exit_time = self._host_exit_time + _FINAL_WRITE_SECONDS * self.is_closed
+                if now >= self._host_exit_time and not self.members[index].hello.is_departing:
+                    self._host_step = step
+                exit_time = self._host_exit_time + _FINAL_WRITE_SECONDS * self.has_ended
                 awaits_status = not self.has_final_status and now < exit_time
                 if awaits_status or not self.checkpoints.is_idle:
                     self._has_new_acks = True
@@ -266,6 +273,8 @@ class Group:
         steps = [*self.stream.consumed_steps.values(), *filter(None, self._final_steps.values())]
         steps = steps or [self.first_position.step]
         get_ranks = self.settings.get_ranks
+        is_stopped = self.is_closed and all(self._final_steps.values())
+        is_stopped |= 0 < self._host_step == self.stream.end_step
         return RunStatus(
             run_number=self.run_number,
             time=time.time(),
@@ -281,7 +290,8 @@ class Group:
             error=None,
             stall=self._stalls.stall,
             consumed_step=max(steps),
-            stop_step=max(steps) if self.is_closed and all(self._final_steps.values()) else None,
+            stop_step=max(steps) if is_stopped else None,
+            is_final=self._host_step > 0,
         ).add_timeline(self.timeline.create_timeline(min(steps), now))
 
     def update_stall(self, now: float) -> None:

@@ -212,8 +212,11 @@ class Leadership:
                 now, has_group=bool(self.group), is_starting=bool(self._starter)
             )
             has_work = bool(self.group and self.group.advance(now))
-            if self.group:
-                self.group.release_members(self._coordinator_id, now)
+            if group := self.group:
+                had_ended = group.has_ended
+                group.release_members(self._coordinator_id, now)
+                if group.has_ended and not had_ended:
+                    self._write_status(group, group.create_status(now), now)
             if now >= self._timer_time + _TIMER_SECONDS:
                 self._timer_time = now
                 self._check_timers(now)
@@ -258,7 +261,7 @@ class Leadership:
             replica.follow_chain(self._host_item or self._launch[0].item_number)
 
     def _write_status(self, group: Group, status: RunStatus, now: float) -> None:
-        is_final = group.is_closed
+        is_final = group.has_ended
 
         def finish_write(_future: Future[None]) -> None:
             self._status_time = now + STATUS_SECONDS
