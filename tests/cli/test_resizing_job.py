@@ -116,10 +116,15 @@ def test_worker_of_another_machine_joins_a_live_job(tmp_path, monkeypatch):
     arguments = job.get_worker_arguments("--elastic --step-time 0.05 --epoch-count 1000")
     commands = [["run", "--workers=1", f"--listen={address}"], ["consume", f"--barrier={address}"]]
     with ExitStack() as stack:
+        processes = []
         for world_size, command in enumerate(commands, 1):
-            process = stack.enter_context(subprocess.Popen([*COMMAND, *command, *arguments]))
-            stack.callback(process.kill)
+            processes.append(
+                stack.enter_context(subprocess.Popen([*COMMAND, *command, *arguments]))
+            )
+            stack.callback(processes[-1].kill)
             wait_until(lambda: len(job.read_events("join")) >= world_size * (world_size + 1) / 2)  # noqa: B023
         batch_count = len(job.read_events("batch"))
         wait_until(lambda: len(job.read_events("batch")) > batch_count + 10)
+        processes[0].kill()  # It would otherwise form a third group when the other process ends.
+        processes[0].wait()
     assert [run.world_size for run in check_report(job, allow_incomplete=True).runs] == [1, 2]
