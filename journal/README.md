@@ -192,6 +192,8 @@ An entry describes the code at its time, and later ones can replace it. The [man
 - [Goodput](goodput.md)
 - [Resizing in place: measurements](resizing-measurements.md)
 - [The time that a change of the group costs](join-latency.md)
+- [Two stalls of elastic jobs on slow stores](elastic-stalls.md)
+- [Goodput over whole epochs, with two workers a core](goodput-under-churn.md)
 - [The life of a corpus](corpus-lifecycle.md)
 - [The reference job](reference-job.md)
 - [Resumes on one machine](one-machine-resumes.md)

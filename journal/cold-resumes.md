@@ -39,8 +39,7 @@ First steps that are stored together were [built before](row-cache.md), and put 
 ## Packed resumes on an eighth of the store
 
 A static job makes 390 to 420 requests before its first step, which take about 4.6 s of its 5.0 to 5.4. An elastic one makes about 520, after a join of 2.4 to 3.0 s.
-With 12 workers, it also waited 7 to 10 s in later steps, in each of four runs, and with 16 in none. **I did not find the cause.** A fifth run, on a loaded machine, waited 3.8 s, and its stall message named one rank's transform. By arithmetic,
-12 workers transform for about three quarters of each step, so they gain little lead against a long row.
+With 12 workers, it also waited 7 to 10 s in later steps, in each of four runs, and with 16 in none. [A later entry](elastic-stalls.md) has the cause and the fix.
 
 ## A checkpoint at every step
 
