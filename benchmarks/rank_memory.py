@@ -32,7 +32,8 @@ from exactstream.pipeline.row_processor import RowProcessor
 from exactstream.pipeline.scheduler import PrefetchScheduler
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.reading.memory import release_free_memory
-from exactstream.runtime.configuration import create_transform_caller, describe_source
+from exactstream.runtime.configuration import create_transform_caller
+from exactstream.runtime.sources import describe_source
 from exactstream.transform.bad_rows import BadRowRecorder
 from exactstream.transform.executor import TransformPool
 

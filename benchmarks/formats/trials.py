@@ -19,7 +19,7 @@ def index_corpus(data_location: str, index_location: str) -> dict:
 
     from exactstream import build_index
 
-    with patch("exactstream.index.building.build._TARGET_BLOCK_COUNT", 1):
+    with patch("exactstream.index.building.scan_options._TARGET_BLOCK_COUNT", 1):
         return asdict(build_index(data_location, index_location, process_count=1))
 
 

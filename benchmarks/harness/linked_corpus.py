@@ -16,7 +16,7 @@ from exactstream.index import open_index
 from exactstream.order.layout import create_layout, read_row_ids
 from exactstream.order.resume import create_initial_state
 from exactstream.order.state import DEFAULT_SOURCE_NAME, JobSettings, SourceCursors
-from exactstream.runtime.configuration import describe_source
+from exactstream.runtime.sources import describe_source
 from exactstream.storage import open_store
 
 SPLIT_COUNT = GLOBAL_BATCH_SIZE = 3072

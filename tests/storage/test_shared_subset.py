@@ -1,7 +1,8 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from exactstream import LoaderOptions, Source, build_index
-from exactstream.runtime.configuration import Topology, open_sources
+from exactstream.runtime.configuration import Topology
+from exactstream.runtime.sources import open_sources
 from exactstream.storage import open_store
 
 

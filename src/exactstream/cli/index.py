@@ -28,8 +28,9 @@ from exactstream.cli.output import (
     print_table,
 )
 from exactstream.estimation.index_cost import BuildResources, IndexEstimate, estimate_index
-from exactstream.index.building.build import IndexSummary, build_index, choose_scan_options
+from exactstream.index.building.build import IndexSummary, build_index
 from exactstream.index.building.listing import list_data_files
+from exactstream.index.building.scan_options import choose_scan_options
 from exactstream.index.building.task_runner import ReportProgress
 from exactstream.index.selection import SelectionRequest
 from exactstream.runtime.launch.environment import detect_rank

@@ -39,7 +39,8 @@ from exactstream.estimation import JobPlan, PlanRequest, compute_plan
 from exactstream.estimation.forecast import JobForecast
 from exactstream.estimation.store_limits import StoreLimits, measure_store_limits
 from exactstream.options import LoaderOptions
-from exactstream.runtime.configuration import MAX_SPLIT_COUNT, open_sources
+from exactstream.runtime.configuration import MAX_SPLIT_COUNT
+from exactstream.runtime.sources import open_sources
 from exactstream.validation import check_number, check_optional_count
 
 

@@ -38,7 +38,8 @@ from exactstream.order.state import PackingSettings
 from exactstream.replay import ReplayedStep, StepReplayer
 from exactstream.replay.items import RankAssignment
 from exactstream.runtime.balance import describe_balance
-from exactstream.runtime.configuration import check_token_sources, create_transform_caller
+from exactstream.runtime.configuration import create_transform_caller
+from exactstream.runtime.sources import check_token_sources
 from exactstream.transform.executor import TransformPool
 from exactstream.transform.failure_classifier import create_row_context
 

@@ -8,7 +8,6 @@ from dataclasses import dataclass
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
 
-from exactstream.index.building.build import adapt_scan_options
 from exactstream.index.building.build_plan import BuildPlan
 from exactstream.index.building.builder import RankBuilder
 from exactstream.index.building.copy_decision import is_copy_certain
@@ -16,9 +15,10 @@ from exactstream.index.building.distributed import assign_groups
 from exactstream.index.building.group_builder import count_bytes, divide_waves, is_wave_staged
 from exactstream.index.building.kept_blocks import plan_scan_tasks
 from exactstream.index.building.listing import DataFile
-from exactstream.index.building.scan import TaskInputs
+from exactstream.index.building.scan_options import adapt_scan_options
 from exactstream.index.building.spool import measure_available_bytes
 from exactstream.index.building.task_runner import count_available_cores
+from exactstream.index.building.tasks import TaskInputs
 from exactstream.index.file_table import ScanOptions
 from exactstream.index.layout import SIDECAR_DIRECTORY, Root
 from exactstream.index.reading.reader import read_root

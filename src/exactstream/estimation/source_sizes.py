@@ -19,7 +19,8 @@ from exactstream.order.defaults import choose_lane_counts, choose_split_count
 from exactstream.order.state import JobSettings, PackingSettings
 from exactstream.reading.read_planner import TOKEN_BYTES
 from exactstream.reading.row_store import OPEN_ROW_OVERHEAD_BYTES
-from exactstream.runtime.configuration import describe_source, set_batch_sizes
+from exactstream.runtime.configuration import set_batch_sizes
+from exactstream.runtime.sources import describe_source
 
 _PAGE_BLOCK_BYTES = 48  # The memory of a block in a loaded page, besides its record.
 

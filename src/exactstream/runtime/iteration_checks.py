@@ -28,7 +28,7 @@ def check_caller() -> None:
     """Raise if the caller is known to discard batches. Only the stack reveals that."""
     for frame, _ in traceback.walk_stack(sys._getframe()):
         module_name = frame.f_globals.get("__name__", "")
-        if module_name == "exactstream.integrations.lightning":
+        if module_name.startswith("exactstream.integrations.lightning"):
             return
         if message := _UNSAFE_CALLERS.get(module_name):
             raise ConfigurationError(message)

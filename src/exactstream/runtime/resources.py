@@ -23,6 +23,7 @@ from exactstream.pipeline.settings import PipelineSettings
 from exactstream.runtime import configuration
 from exactstream.runtime.balance import create_padding_item, describe_balance
 from exactstream.runtime.corpora import describe_corpora
+from exactstream.runtime.sources import check_token_sources, describe_source, open_sources
 from exactstream.storage import Location, open_store
 from exactstream.validation import check_integer
 
@@ -76,11 +77,11 @@ class LoaderResources:
                 self.checkpoint_store = open_store(checkpoint_location, options.storage)
                 cleanup.callback(self.checkpoint_store.close)
             writable_store = self.checkpoint_store if saves_checkpoints else None
-            indexes = configuration.open_sources(sources, options, topology, writable_store)
+            indexes = open_sources(sources, options, topology, writable_store)
             for index in indexes.values():
                 cleanup.callback(index.close)
             if job.packing and transform is None:
-                configuration.check_token_sources(
+                check_token_sources(
                     indexes[name] for name, source in sources.items() if source.transform is None
                 )
             self.exclusion_requests = requests = {
@@ -88,7 +89,7 @@ class LoaderResources:
                 for name, s in sources.items()
             }
             source_settings = tuple(
-                configuration.describe_source(
+                describe_source(
                     name, source, indexes[name], requests[name].compute_key(), transform is not None
                 )
                 for name, source in sources.items()

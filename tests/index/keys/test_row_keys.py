@@ -16,7 +16,7 @@ import pytest
 from exactstream import Source, compile_excluded_row_ids, remove_copies
 from exactstream.cli import main
 from exactstream.errors import ConfigurationError, DataError
-from exactstream.index.building.scan import read_task_results
+from exactstream.index.building.tasks import read_task_results
 from exactstream.index.history.origin_search import KeyTask
 from exactstream.takedown import IncompleteTakedownError
 from tests.formats.tokens.files import write_mds

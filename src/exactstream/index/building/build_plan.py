@@ -12,7 +12,8 @@ from exactstream.errors import DataError
 from exactstream.formats.registry import JSON_FORMATS, TOKEN_FORMATS
 from exactstream.index.building.early_publication import Partitioning
 from exactstream.index.building.listing import DataFile
-from exactstream.index.building.scan import ScannedFile, ScanTask, iterate_task_results
+from exactstream.index.building.scan import ScannedFile, ScanTask
+from exactstream.index.building.tasks import iterate_task_results
 from exactstream.index.file_table import IndexedFile, ScanOptions
 from exactstream.index.history.file_identity import PreviousFiles, identify_files
 from exactstream.index.history.previous_build import DigestTask, PreviousBuild

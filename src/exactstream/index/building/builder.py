@@ -33,19 +33,15 @@ from exactstream.index.building.publish import publish_index
 from exactstream.index.building.rank_waiter import PromotionError, RankWaiter
 from exactstream.index.building.scan import (
     SCAN_DIRECTORY,
-    Result,
     ScannedFile,
     ScanTask,
-    Task,
-    TaskInputs,
     compute_key,
-    read_task_results,
-    run_task,
     scan_file,
 )
 from exactstream.index.building.sidecars import delete_incomplete_results, delete_unused_sidecars
 from exactstream.index.building.spool import can_share_spool, measure_available_bytes
 from exactstream.index.building.task_runner import ReportProgress, TaskRunner, count_available_cores
+from exactstream.index.building.tasks import Result, Task, TaskInputs, read_task_results, run_task
 from exactstream.index.deletion.erased_content import read_erased_content
 from exactstream.index.deletion.takedown import erase_copied_rows
 from exactstream.index.deletion.tombstone_list import is_file_erased, read_tombstones

@@ -22,13 +22,8 @@ from exactstream.errors import ConfigurationError, DataError
 from exactstream.index import layout, pages
 from exactstream.index.building.build_plan import BuildPlan
 from exactstream.index.building.listing import DataFile
-from exactstream.index.building.scan import (
-    SCAN_DIRECTORY,
-    ScannedFile,
-    TaskContext,
-    compute_key,
-    iterate_task_results,
-)
+from exactstream.index.building.scan import SCAN_DIRECTORY, ScannedFile, compute_key
+from exactstream.index.building.tasks import TaskContext, iterate_task_results
 from exactstream.index.file_table import FileTable, IndexedFile, ScanOptions
 from exactstream.index.history.file_identity import PreviousFiles
 from exactstream.index.history.matched_rows import decode_matched_rows, read_match_object

@@ -11,7 +11,8 @@ from typing import NamedTuple
 
 from exactstream.errors import ConfigurationError, CoordinationError, DataError, format_message
 from exactstream.index.building.build_plan import BuildPlan
-from exactstream.index.building.scan import SCAN_DIRECTORY, ScanTask, Task
+from exactstream.index.building.scan import SCAN_DIRECTORY, ScanTask
+from exactstream.index.building.tasks import Task
 from exactstream.index.index_log import read_index_log
 from exactstream.index.layout import encode_object
 from exactstream.index.reading.reader import read_root

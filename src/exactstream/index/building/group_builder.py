@@ -11,17 +11,11 @@ from dataclasses import dataclass, field, replace
 
 from exactstream.errors import DataError
 from exactstream.index.building.build_plan import BuildPlan, describe_files, set_copy_checksums
-from exactstream.index.building.scan import (
-    ScannedFile,
-    ScanTask,
-    Task,
-    TaskInputs,
-    iterate_task_results,
-    run_task,
-)
+from exactstream.index.building.scan import ScannedFile, ScanTask
 from exactstream.index.building.spool import COMPRESSED_SIZE_RATIO, UNCOMPRESSED_SIZE_RATIO, Spool
 from exactstream.index.building.spooled_scan import SpoolTask
 from exactstream.index.building.task_runner import TaskRunner
+from exactstream.index.building.tasks import Task, TaskInputs, iterate_task_results, run_task
 from exactstream.index.deletion.tombstone_list import read_tombstones
 from exactstream.index.history.file_identity import PreviousFiles, identify_files
 from exactstream.index.index_log import read_index_log

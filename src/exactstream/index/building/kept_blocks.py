@@ -9,7 +9,8 @@ import numpy as np
 from exactstream.errors import DataError
 from exactstream.formats.base import BlockRecord
 from exactstream.index.building.listing import DataFile
-from exactstream.index.building.scan import ScannedFile, ScanTask, TaskContext, plan_tasks
+from exactstream.index.building.scan import ScannedFile, ScanTask, plan_tasks
+from exactstream.index.building.tasks import TaskContext
 from exactstream.index.file_table import IndexedFile, ScanOptions
 from exactstream.index.history.previous_build import PreviousBuild, iterate_file_pages
 from exactstream.index.layout import encode_object

@@ -10,7 +10,8 @@ from exactstream.errors import DataError
 from exactstream.index.building import distributed
 from exactstream.index.building.build_plan import BuildPlan
 from exactstream.index.building.leases import Leases
-from exactstream.index.building.scan import SCAN_DIRECTORY, Task
+from exactstream.index.building.scan import SCAN_DIRECTORY
+from exactstream.index.building.tasks import Task
 from exactstream.index.layout import decode_object
 from exactstream.storage import Store
 

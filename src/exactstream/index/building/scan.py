@@ -1,21 +1,20 @@
-"""Scans data files into blocks. The result of each task is stored, so a restart can skip it."""
+"""Scans data files into blocks."""
 
 from __future__ import annotations
 
 import os
 from array import array
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
-from itertools import chain
-from typing import IO, NamedTuple, Protocol, TypeVar
+from typing import IO, TypeVar
 
 import msgspec
 import numpy as np
 import xxhash
 
-from exactstream.errors import CoordinationError, DataError
+from exactstream.errors import DataError
 from exactstream.formats.base import (
     Block,
     BlockRecord,
@@ -33,76 +32,22 @@ from exactstream.formats.registry import find_format_by_name, load_format
 from exactstream.index.building.listing import DataFile
 from exactstream.index.building.scan_reads import DataReader, ProgressReader
 from exactstream.index.building.scan_reads import ReportBytes as ReportBytes
+from exactstream.index.building.tasks import TaskContext
 from exactstream.index.file_table import IndexedFile, ScanOptions
 from exactstream.index.keys.key_columns import InvalidKeyError
-from exactstream.index.keys.row_digests import ErasedContent, RowHasher
-from exactstream.index.layout import (
-    FORMAT_VERSION,
-    decode_object,
-    encode_object,
-    get_sidecar_prefix,
-)
+from exactstream.index.keys.row_digests import RowHasher
+from exactstream.index.layout import FORMAT_VERSION, get_sidecar_prefix
 from exactstream.index.pages import COLUMN_COUNT, DECODED_SIZE, ROW_COUNT, SIZE, describe_block
-from exactstream.index.retired_names import RetiredNames
-from exactstream.storage import (
-    Location,
-    ObjectChangedError,
-    StorageOptions,
-    Store,
-)
+from exactstream.storage import ObjectChangedError, Store
 from exactstream.storage.temporary_file import open_temporary_file
-from exactstream.threads import map_requests
 
 SCAN_DIRECTORY = "scans"
 
 # Small files share a task, because each task costs one durable write.
 _MAX_TASK_BYTES = 16 << 20
 _MAX_TASK_FILE_COUNT = 256
-_CONCURRENT_RESULT_COUNT = 32
-_MAX_CONCURRENT_TASK_BYTES = 16 << 30
 
 File = TypeVar("File", DataFile, IndexedFile)
-Result = TypeVar("Result")
-
-
-class TaskInputs(NamedTuple):
-    """What all tasks share. A child process receives it once.
-
-    Attributes:
-        previous_row_counts: The argument of `RowHasher`.
-    """
-
-    data_location: Location
-    index_location: Location
-    storage_options: StorageOptions | None
-    previous_row_counts: Mapping[int, int]
-    previous_index: Location | None = None  # With the credentials that a plan's locations lack.
-    erased_content: ErasedContent = ErasedContent()
-    retired_names: RetiredNames = RetiredNames()
-
-
-class TaskContext(NamedTuple):
-    """The inputs and the open stores of the process that runs a task."""
-
-    inputs: TaskInputs
-    data_store: Store
-    index_store: Store
-    report_bytes: ReportBytes
-
-
-class Task(Protocol):
-    """A picklable unit of a build's work. Its results are stored under `name`."""
-
-    @property
-    def name(self) -> str: ...
-
-    @property
-    def files(self) -> Sequence[DataFile | IndexedFile]: ...
-
-    @property
-    def byte_count(self) -> int: ...
-
-    def compute_results(self, context: TaskContext) -> Sequence[object]: ...
 
 
 @dataclass(frozen=True)
@@ -236,47 +181,6 @@ def plan_tasks(
         ScanTask(f"{SCAN_DIRECTORY}/{compute_key(options, group, previous_key)}", group, options)
         for group in group_by_size(files, max_bytes)
     ]
-
-
-def run_task(task: Task, context: TaskContext) -> None:
-    context.index_store.write_object(task.name, encode_object(task.compute_results(context)))
-
-
-def read_task_results(name: str, store: Store, result_type: type[Result]) -> Result:
-    """Return what `run_task` stored. A damaged result is deleted, so a restart redoes its task."""
-    path = f"{store.location}/{name}"
-    try:
-        return decode_object(store.read_object(name), result_type, path)
-    except FileNotFoundError:
-        raise CoordinationError(
-            f"a concurrent build or takedown deleted the task result {path}; run this build again"
-        ) from None
-    except DataError:
-        store.delete_objects([name])
-        raise
-
-
-def iterate_stored_results(
-    names: Sequence[str],
-    store: Store,
-    result_type: type[Result],
-    batch_length: int = _CONCURRENT_RESULT_COUNT,
-) -> Iterator[Result]:
-    """Yield the results of each task in `names`, with `batch_length` of them in memory."""
-    read_results = partial(read_task_results, store=store, result_type=result_type)
-    for start in range(0, len(names), batch_length):
-        batch = names[start : start + batch_length]
-        yield from map_requests(read_results, batch, is_concurrent=store.has_high_latency)
-
-
-def iterate_task_results(
-    tasks: Sequence[Task], store: Store, result_type: type[list[Result]]
-) -> Iterator[Result]:
-    """Concatenate the results of `tasks`, whose sizes grow with those of their files."""
-    batch_length = _MAX_CONCURRENT_TASK_BYTES // max([1, *(task.byte_count for task in tasks)])
-    batch_length = max(1, min(batch_length, _CONCURRENT_RESULT_COUNT))
-    names = [task.name for task in tasks]
-    return chain.from_iterable(iterate_stored_results(names, store, result_type, batch_length))
 
 
 class _Sidecar:

@@ -7,8 +7,9 @@ from msgspec.structs import replace
 
 from exactstream.errors import DataError
 from exactstream.index.building.listing import DataFile
-from exactstream.index.building.scan import ScannedFile, ScanTask, TaskContext, scan_file
+from exactstream.index.building.scan import ScannedFile, ScanTask, scan_file
 from exactstream.index.building.spool import SpooledFile, SpoolWriter
+from exactstream.index.building.tasks import TaskContext
 from exactstream.index.file_table import IndexedFile, ScanOptions
 from exactstream.index.keys.row_digests import RowHasher
 from exactstream.index.layout import encode_object

@@ -6,7 +6,8 @@ from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from typing import Any
 
-from exactstream.index.building.scan import ReportBytes, Task, TaskContext, TaskInputs
+from exactstream.index.building.scan import ReportBytes
+from exactstream.index.building.tasks import Task, TaskContext, TaskInputs
 from exactstream.ipc.process_pool import ProcessPool
 from exactstream.storage import Store, open_store
 

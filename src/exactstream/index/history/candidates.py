@@ -10,12 +10,8 @@ import numpy as np
 
 from exactstream.errors import DataError
 from exactstream.formats.base import IntArray
-from exactstream.index.building.scan import (
-    SCAN_DIRECTORY,
-    TaskContext,
-    compute_key,
-    iterate_stored_results,
-)
+from exactstream.index.building.scan import SCAN_DIRECTORY, compute_key
+from exactstream.index.building.tasks import TaskContext, iterate_stored_results
 from exactstream.index.file_table import IndexedFile, compute_file_offsets
 from exactstream.index.keys.row_keys import KEY_COUNT, iterate_file_keys
 from exactstream.index.layout import pack_integers, unpack_integers

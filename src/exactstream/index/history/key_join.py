@@ -14,12 +14,8 @@ import numpy as np
 
 from exactstream.errors import DataError
 from exactstream.formats.base import IntArray
-from exactstream.index.building.scan import (
-    SCAN_DIRECTORY,
-    TaskContext,
-    compute_key,
-    read_task_results,
-)
+from exactstream.index.building.scan import SCAN_DIRECTORY, compute_key
+from exactstream.index.building.tasks import TaskContext, read_task_results
 from exactstream.index.file_table import IndexedFile
 from exactstream.index.history.lookup_tables import KEY_BITS, LookupTable, StoredRanges
 from exactstream.index.keys.key_columns import EXTRA_KEY_BITS

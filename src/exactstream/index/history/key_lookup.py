@@ -6,7 +6,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from exactstream.index.building.scan import SCAN_DIRECTORY, Task, compute_key, iterate_task_results
+from exactstream.index.building.scan import SCAN_DIRECTORY, compute_key
+from exactstream.index.building.tasks import Task, iterate_task_results
 from exactstream.index.file_table import IndexedFile, compute_file_offsets
 from exactstream.index.history.candidates import Candidates, plan_candidate_tasks
 from exactstream.index.history.key_join import JoinInputs, JoinResult, JoinTask, NumberedTable

@@ -21,7 +21,8 @@ from xxhash import xxh3_64_intdigest
 from exactstream.errors import DataError
 from exactstream.formats.base import Buffer, IntArray
 from exactstream.index import layout
-from exactstream.index.building.scan import SCAN_DIRECTORY, TaskContext, compute_key
+from exactstream.index.building.scan import SCAN_DIRECTORY, compute_key
+from exactstream.index.building.tasks import TaskContext
 from exactstream.index.file_table import IndexedFile
 from exactstream.index.keys.row_keys import KEY_COUNT, ROW_KEY, SCHEMA_KEY, iterate_file_keys
 from exactstream.index.keys.row_search import create_range, derive_lookup_keys

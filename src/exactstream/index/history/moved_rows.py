@@ -15,12 +15,8 @@ from msgspec.structs import replace
 from exactstream.errors import DataError
 from exactstream.formats.registry import find_format_by_extension, remove_extension
 from exactstream.index.building.build_plan import BuildPlan
-from exactstream.index.building.scan import (
-    SCAN_DIRECTORY,
-    compute_key,
-    group_by_size,
-    read_task_results,
-)
+from exactstream.index.building.scan import SCAN_DIRECTORY, compute_key, group_by_size
+from exactstream.index.building.tasks import read_task_results
 from exactstream.index.file_table import FileTable, IndexedFile, RowMove, compute_file_offsets
 from exactstream.index.history.file_identity import PreviousFiles
 from exactstream.index.history.key_lookup import KeyLookup, LookupQuery

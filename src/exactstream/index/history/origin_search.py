@@ -9,13 +9,8 @@ from numpy.typing import ArrayLike, NDArray
 
 from exactstream.formats.base import IntArray
 from exactstream.index.building.listing import DataFile
-from exactstream.index.building.scan import (
-    SCAN_DIRECTORY,
-    TaskContext,
-    compute_key,
-    read_task_results,
-    scan_file,
-)
+from exactstream.index.building.scan import SCAN_DIRECTORY, compute_key, scan_file
+from exactstream.index.building.tasks import TaskContext, read_task_results
 from exactstream.index.file_table import IndexedFile, ScanOptions, compute_file_offsets
 from exactstream.index.history.candidates import CandidateKeys, Candidates
 from exactstream.index.history.matched_rows import MATCHED_ROW, write_match_object

@@ -18,13 +18,8 @@ from exactstream.errors import ConfigurationError, DataError
 from exactstream.formats.base import Block
 from exactstream.index import layout
 from exactstream.index.building.listing import DataFile
-from exactstream.index.building.scan import (
-    SCAN_DIRECTORY,
-    TaskContext,
-    compute_key,
-    group_by_size,
-    iterate_task_results,
-)
+from exactstream.index.building.scan import SCAN_DIRECTORY, compute_key, group_by_size
+from exactstream.index.building.tasks import TaskContext, iterate_task_results
 from exactstream.index.file_table import FileTable, IndexedFile
 from exactstream.index.history.file_identity import PreviousFiles
 from exactstream.index.history.history_merge import merge_histories

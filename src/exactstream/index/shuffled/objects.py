@@ -15,7 +15,8 @@ from xxhash import xxh3_64_intdigest
 from exactstream.errors import DataError
 from exactstream.formats.base import FileRecord, IntArray
 from exactstream.index import pages
-from exactstream.index.building.scan import ScannedFile, iterate_stored_results
+from exactstream.index.building.scan import ScannedFile
+from exactstream.index.building.tasks import iterate_stored_results
 from exactstream.index.file_table import IndexedFile
 from exactstream.index.layout import (
     COPY_DIRECTORY,

@@ -15,8 +15,9 @@ from exactstream.formats.base import Block, IntArray, Payload, ReadOptions
 from exactstream.formats.registry import Decoders
 from exactstream.index import pages
 from exactstream.index.building.listing import DataFile
-from exactstream.index.building.scan import ScannedFile, TaskContext, read_task_results, scan_file
+from exactstream.index.building.scan import ScannedFile, scan_file
 from exactstream.index.building.spool import SpooledFile, SpoolReader
+from exactstream.index.building.tasks import TaskContext, read_task_results
 from exactstream.index.file_table import IndexedFile, ScanOptions
 from exactstream.index.keys.row_digests import RowHasher
 from exactstream.index.layout import CopyGroup, IndexPage, encode_object, get_copy_name

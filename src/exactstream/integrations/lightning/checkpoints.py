@@ -1,161 +1,38 @@
-"""Intercepts how Lightning selects, writes and deletes checkpoints, for which it has no hooks."""
+"""Intercepts how Lightning writes and deletes checkpoints, for which it has no hooks."""
 
 import os
-import re
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
-from functools import partial
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import Any
 
-from fsspec.core import url_to_fs  # type: ignore[import-untyped]
-from lightning.fabric.utilities.cloud_io import _is_local_file_protocol
 from lightning.pytorch import Trainer
-from lightning.pytorch.callbacks import ModelCheckpoint, OnExceptionCheckpoint
 from lightning.pytorch.plugins import AsyncCheckpointIO, TorchCheckpointIO
-from lightning.pytorch.strategies import (
-    DeepSpeedStrategy,
-    FSDPStrategy,
-    ModelParallelStrategy,
-    Strategy,
-)
+from lightning.pytorch.strategies import Strategy
 
-from exactstream.checkpoint.history import read_retained
 from exactstream.checkpoint.log import read_last_record
-from exactstream.checkpoint.records import Checkpoint
-from exactstream.checkpoint.resume.rollback_guard import check_rollback_holds
 from exactstream.errors import CheckpointError, redact_locations, redact_secrets
-from exactstream.integrations.trainers.attributes import override_attribute, wrap_methods
-from exactstream.integrations.trainers.model_directory import (
-    ModelDirectory,
-    fence_directories,
-    restore_replaced_models,
+from exactstream.integrations.lightning.model_paths import (
+    get_local_path,
+    is_selected_by_restart,
+    list_directories,
 )
+from exactstream.integrations.trainers.attributes import wrap_methods
+from exactstream.integrations.trainers.model_directory import ModelDirectory, fence_directories
 from exactstream.integrations.trainers.model_files import sync_model
 from exactstream.integrations.trainers.model_objects import (
-    BACKUP_DIRECTORY,
     ModelObject,
     discard_versions,
     is_object_url,
-    list_files,
-    read_backup_id,
     read_pickle,
 )
 from exactstream.integrations.trainers.saved_models import check_fence, record_saved_model
-from exactstream.integrations.trainers.trainer_state import (
-    get_checkpoint_store,
-    mark_model_saved,
-    run_in_first_process,
-)
+from exactstream.integrations.trainers.trainer_state import get_checkpoint_store, mark_model_saved
 from exactstream.loader import Loader
 from exactstream.storage import open_store
 
-# The file that completes the directory of a sharded strategy, by its `save_checkpoint` method.
-_COMPLETION_FILE_NAMES: dict[object, str] = {
-    DeepSpeedStrategy.save_checkpoint: "latest",
-    FSDPStrategy.save_checkpoint: "meta.pt",
-    ModelParallelStrategy.save_checkpoint: "meta.pt",
-}
 
-
-class ResumeRequest:
-    """Observes the arguments of the `Trainer.fit` call that is about to select its checkpoint.
-
-    Attributes:
-        is_explicit: Whether the user has named the file.
-        path: The argument `ckpt_path`.
-        asks_for_last: Whether `ckpt_path` is "last".
-        weights_only: The argument of that name.
-        is_data_setup_early: Whether Lightning is iterating the data before its fit loop, as for
-            `estimated_stepping_batches`. The loop and the optimizers are not restored yet.
-        is_setting_up: Whether `fit` is running its setup hooks and tuners, which precede the
-            restore of `global_step`.
-        is_outside_loop: Whether `fit` is running, but neither its own fit loop nor a tuner's.
-        restart_loop: Called once between the fit loop's data setup and its start.
-    """
-
-    def __init__(self, trainer: Trainer) -> None:
-        self.is_explicit, self.asks_for_last = True, False
-        self.path: Any = None
-        self.weights_only: bool | None = None
-        self.is_data_setup_early = self.is_setting_up = self.is_outside_loop = False
-        self.restart_loop: Callable[[], None] | None = None
-        connector = trainer._checkpoint_connector
-        select_path, run_trainer, overrides = connector._select_ckpt_path, trainer._run, ExitStack()
-
-        def observe_selection(function: Any, path: Any, **kwargs: Any) -> Any:
-            self.is_explicit = connector._user_managed or path not in (None, "last", "hpc")
-            self.path, self.asks_for_last = path, path == "last"
-            directories = _list_directories(trainer) if self.asks_for_last else []
-            for directory in filter(None, map(_get_local_path, directories)):
-                restore_replaced_models(directory)
-            if path and self.is_explicit and (local_path := _get_local_path(path)):
-                restore_replaced_models(local_path.parent)
-            remote_path = self.asks_for_last and _find_remote_last_file(trainer)
-            return select_path(function, remote_path or path, **kwargs)
-
-        def restore_whole_model(restore: Any, path: Any = None, *args: Any, **kwargs: Any) -> None:
-            # Until the process group exists, another process can still be restoring the model.
-            is_sharded = type(trainer.strategy).save_checkpoint in _COMPLETION_FILE_NAMES
-            if (
-                self.asks_for_last
-                and is_sharded
-                and run_in_first_process(lambda: path and _is_partial_model(trainer, path))
-            ):
-                path = None  # The data module then loads the recorded model.
-            restore(path, *args, **kwargs)
-
-        def observe_run(*args: Any, **kwargs: Any) -> Any:
-            overrides.close()
-            self.weights_only = kwargs.get("weights_only")
-            name = "_restore_modules_and_callbacks"
-            restore = partial(restore_whole_model, getattr(connector, name))
-            with self._observe_data_setup(trainer), override_attribute(connector, name, restore):
-                return run_trainer(*args, **kwargs)
-
-        overrides.enter_context(
-            override_attribute(connector, "_select_ckpt_path", observe_selection)
-        )
-        overrides.enter_context(override_attribute(trainer, "_run", observe_run))
-
-    @contextmanager
-    def _observe_data_setup(self, trainer: Trainer) -> Iterator[None]:
-        loop, run_stage = trainer.fit_loop, trainer._run_stage
-        set_up_data, run_loop = loop.setup_data, loop.run
-
-        def set_up_data_early() -> None:
-            with override_attribute(self, "is_data_setup_early", True):
-                set_up_data()
-
-        def run_with_new_iterator() -> None:
-            loop._combined_loader = None
-            with (
-                override_attribute(loop, "setup_data", set_up_data),
-                override_attribute(self, "is_outside_loop", False),
-            ):
-                set_up_data()  # This opens the loader, which can restore another checkpoint.
-                restart_loop, self.restart_loop = self.restart_loop, None
-                if restart_loop:
-                    restart_loop()
-                run_loop()
-            if self.is_setting_up:  # A tuner that reaches the loader's end must not stop `fit`.
-                trainer.should_stop = False
-
-        def run_after_setup() -> Any:
-            self.is_setting_up = False
-            return run_stage()
-
-        with (
-            override_attribute(self, "is_setting_up", True),
-            override_attribute(self, "is_outside_loop", True),
-            override_attribute(trainer, "_run_stage", run_after_setup),
-            override_attribute(loop, "setup_data", set_up_data_early),
-            override_attribute(loop, "run", run_with_new_iterator),
-        ):
-            yield
-
-
-class CheckpointWriter:
+class ModelWriter:
     """Applies the rules of `trainer_state` to the saves and deletions of one run."""
 
     def __init__(self, trainer: Trainer, loader: Loader, state_key: str) -> None:
@@ -170,10 +47,10 @@ class CheckpointWriter:
         # Another plugin may write elsewhere, or store the path.
         self._is_standard = type(self._plugin).save_checkpoint is TorchCheckpointIO.save_checkpoint
         self._callback_urls = [
-            url.rstrip("/") for url in _list_directories(trainer) if is_object_url(url)
+            url.rstrip("/") for url in list_directories(trainer) if is_object_url(url)
         ]
         self._recorded_url = str(trainer.ckpt_path)  # The model whose backup a restart needs.
-        for directory in filter(None, map(_get_local_path, _list_directories(trainer))):
+        for directory in filter(None, map(get_local_path, list_directories(trainer))):
             self._open_directory(directory)
 
     def check_loaded_model(self) -> None:
@@ -200,7 +77,7 @@ class CheckpointWriter:
     def _start_save(
         self, save: Callable[..., None], checkpoint: Any, filepath: Any, **kwargs: Any
     ) -> None:
-        if "optimizer_states" in checkpoint and _is_selected_by_restart(self._trainer, filepath):
+        if "optimizer_states" in checkpoint and is_selected_by_restart(self._trainer, filepath):
             self._resumable_paths.add(str(filepath))
         else:
             self._resumable_paths.discard(str(filepath))
@@ -212,7 +89,7 @@ class CheckpointWriter:
         if not (saved := checkpoint.get(self._state_key)):
             return save(checkpoint, path, **kwargs)
         state, is_first_process = saved["loader"], self._trainer.is_global_zero
-        local_path = _get_local_path(path)
+        local_path = get_local_path(path)
 
         def write_checkpoint(destination: Any) -> None:
             save(checkpoint, destination, **kwargs)
@@ -299,7 +176,7 @@ class CheckpointWriter:
         return max(directories, default=None)
 
     def _confirm_file(self, path: Any, checkpoint_id: str) -> None:
-        if (local_path := _get_local_path(path)) and local_path.exists():
+        if (local_path := get_local_path(path)) and local_path.exists():
             sync_model(local_path)
         elif self._is_standard and checkpoint_id.encode() not in read_pickle(path):
             raise CheckpointError(
@@ -317,7 +194,7 @@ class CheckpointWriter:
         if self._trainer.is_global_zero and (is_single_object or self._find_callback_url(filepath)):
             with self._open_object(filepath).guard_change():
                 remove(filepath)
-        elif not (is_standard and (path := _get_local_path(filepath))):
+        elif not (is_standard and (path := get_local_path(filepath))):
             self._check_fence()
             remove(filepath)
         elif self._trainer.is_global_zero and os.path.lexists(path):
@@ -366,12 +243,12 @@ class FinalSaveRecorder:
         if isinstance(plugin, AsyncCheckpointIO):
             plugin.teardown()  # Waits for the write, and raises its error.
             plugin = plugin.checkpoint_io
-        for directory in filter(is_object_url, _list_directories(trainer)):
+        for directory in filter(is_object_url, list_directories(trainer)):
             if str(filepath).startswith(f"{directory.rstrip('/')}/"):
                 discard_versions(str(filepath), directory.rstrip("/"))
-        checkpoint_id, local_path = self._state["checkpoint_id"], _get_local_path(filepath)
+        checkpoint_id, local_path = self._state["checkpoint_id"], get_local_path(filepath)
         is_standard = type(plugin).save_checkpoint is TorchCheckpointIO.save_checkpoint
-        if not _is_selected_by_restart(trainer, filepath):
+        if not is_selected_by_restart(trainer, filepath):
             return
         if is_standard and checkpoint_id.encode() not in read_pickle(filepath):
             return
@@ -386,45 +263,11 @@ class FinalSaveRecorder:
 def fence_earlier_runs(trainer: Trainer, loader: Loader) -> None:
     """Restore a rollback's target that a killed run has replaced. Every process calls this."""
     if trainer.local_rank == 0 and loader._resources.saves_checkpoints:
-        directories = {*map(_get_local_path, _list_directories(trainer))}
-        if trainer.ckpt_path and (path := _get_local_path(trainer.ckpt_path)):
+        directories = {*map(get_local_path, list_directories(trainer))}
+        if trainer.ckpt_path and (path := get_local_path(trainer.ckpt_path)):
             directories.add(path.parent)
         fence_directories(filter(None, directories), loader)
     trainer.strategy.barrier()
-
-
-def find_checkpoint_file(
-    trainer: Trainer, checkpoint_ids: Sequence[str], recorded_path: str | None
-) -> str | None:
-    """Return the file that holds the first of these loader checkpoints that any file holds."""
-    paths = [path for directory in _list_directories(trainer) for path in _list_files(directory)]
-    found: dict[str, str] = {}
-    directories = {*_list_directories(trainer), (recorded_path or "").rpartition("/")[0]}
-    backup_urls = [
-        url
-        for directory in sorted(filter(is_object_url, directories))
-        for url in list_files(f"{directory.rstrip('/')}/{BACKUP_DIRECTORY}", ".ckpt")
-    ]
-    for path in filter(None, [*paths, recorded_path, *backup_urls]):
-        data = b"" if _is_partial_model(trainer, path) else read_pickle(path)
-        for checkpoint_id in checkpoint_ids:
-            if checkpoint_id.encode() in data and b"lr_schedulers" in data:  # Not only weights.
-                found.setdefault(checkpoint_id, path)
-        if not data and path in backup_urls and (backup_id := read_backup_id(path)):
-            found.setdefault(backup_id, path)
-    return next((found[key] for key in checkpoint_ids if key in found), None)
-
-
-def find_named_checkpoint(loader: Loader, path: Any) -> Checkpoint | None:
-    """Return the loader checkpoint of the model at `path`, if it is readable and may be loaded."""
-    with suppress(Exception):  # Only a plugin may be able to read it. The resume reports errors.
-        store = get_checkpoint_store(loader)
-        if path and (data := read_pickle(path)) and (last := read_last_record(store)):
-            for entry in read_retained(store, last).list_retained():
-                if entry.checkpoint_id.encode() in data:
-                    check_rollback_holds(store, last, entry)
-                    return entry.to_checkpoint()
-    return None
 
 
 def _commit_deepspeed_save(trainer: Trainer) -> None:
@@ -433,66 +276,3 @@ def _commit_deepspeed_save(trainer: Trainer) -> None:
     commit = getattr(engine, "_commit_decoupled_checkpoint", None)
     if commit and engine.checkpoint_engine.is_decoupled():
         commit()
-
-
-def _is_partial_model(trainer: Trainer, path: Any) -> bool:
-    """A kill can leave one on a mount that cannot rename directories."""
-    name = _COMPLETION_FILE_NAMES.get(type(trainer.strategy).save_checkpoint)
-    if name is None or (directory := _get_local_path(path)) is None or not directory.is_dir():
-        return False
-    return directory / name not in directory.iterdir()
-
-
-def _is_selected_by_restart(trainer: Trainer, path: Any) -> bool:
-    """Return whether the file that is being saved is one from which the job is meant to resume."""
-    path, callbacks = str(path), _list_callbacks(trainer)
-    others = (c for c in trainer.checkpoint_callbacks if isinstance(c, OnExceptionCheckpoint))
-    if any(callback.ckpt_path == path for callback in others):
-        return True
-    last_paths = {c.last_model_path for c in callbacks if c.save_last}
-    for callback in callbacks:
-        if callback.save_last == "link":
-            last_paths |= {callback.best_model_path, *callback.best_k_models}
-    periodic_paths = {c.best_model_path for c in callbacks if c.monitor is None}
-    # Other saves count until one of these callbacks has a file, or a restart would be at step 0.
-    return path in (last_paths - {""} or periodic_paths - {""} or {path})
-
-
-def _find_remote_last_file(trainer: Trainer) -> str | None:
-    """Lightning removes the protocol from these URLs, and so never finds them."""
-    paths = [
-        path
-        for callback in _list_callbacks(trainer)
-        if not _is_local_file_protocol(directory := _get_directory(trainer, callback))
-        for path in _list_files(directory)
-        if re.match(callback.CHECKPOINT_NAME_LAST, path.rpartition("/")[2])
-    ]
-    return max(paths, key=_get_modification_time, default=None)
-
-
-def _get_modification_time(url: str) -> Any:
-    """A prefix has none of its own."""
-    file_system, path = url_to_fs(url)
-    return max(map(file_system.modified, file_system.find(path) or [path]))
-
-
-def _list_callbacks(trainer: Trainer) -> list[ModelCheckpoint]:
-    callbacks = (c for c in trainer.checkpoint_callbacks if isinstance(c, ModelCheckpoint))
-    return [callback for callback in callbacks if not callback.save_weights_only]
-
-
-def _list_directories(trainer: Trainer) -> list[str]:
-    return sorted({_get_directory(trainer, callback) for callback in _list_callbacks(trainer)})
-
-
-def _get_directory(trainer: Trainer, callback: Any) -> str:
-    """The default of `dirpath` is set only after a checkpoint has been selected."""
-    return str(callback._ModelCheckpoint__resolve_ckpt_dir(trainer))
-
-
-def _list_files(directory: str) -> list[str]:
-    return list_files(directory, ModelCheckpoint.FILE_EXTENSION)
-
-
-def _get_local_path(path: Any) -> Path | None:
-    return Path(url_to_fs(str(path))[1]) if _is_local_file_protocol(path) else None

@@ -1,17 +1,22 @@
-"""Makes all of Lightning's processes stop for SIGTERM at the same point.
+"""Makes all of Lightning's processes stop for a signal at the same point.
 
-Lightning's own handler starts a broadcast, which hangs if another process is in another collective.
+Lightning's SIGTERM handler starts a broadcast, which hangs if a process is in another collective.
 """
 
 import signal
+import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from typing import Any
+from functools import partial
+from typing import Any, cast
 
 from lightning.pytorch import Trainer
+from lightning.pytorch.plugins.environments import SLURMEnvironment  # type: ignore[attr-defined]
+from lightning.pytorch.trainer.connectors.signal_connector import _HandlersCompose
 from lightning.pytorch.utilities.exceptions import SIGTERMException
 
 from exactstream.integrations.trainers.attributes import override_attribute
+from exactstream.loader import Loader
 
 
 @contextmanager
@@ -45,3 +50,20 @@ def defer_sigterm(trainer: Trainer) -> Iterator[Callable[[], None]]:
     finally:
         if not connector.received_sigterm:  # Otherwise this process's own signal may still come.
             handlers[0] = notify
+
+
+def defer_requeue_signal(loader: Loader, trainer: Trainer) -> Callable[[], object] | None:
+    """Make Slurm's requeue signal request a stop, and return Lightning's handler of that signal.
+
+    The handler saves a checkpoint. Run by the signal, it could do so within an optimizer step, or
+    at a different step on each rank.
+    """
+    environment = trainer._accelerator_connector.cluster_environment
+    if not isinstance(environment, SLURMEnvironment) or not environment.auto_requeue:
+        return None
+    number = cast(signal.Signals, environment.requeue_signal)
+    handler = signal.getsignal(number)
+    if not isinstance(handler, _HandlersCompose):  # Lightning keeps a handler of the user's.
+        return None
+    signal.signal(number, lambda *_: loader.request_stop())  # `Trainer.fit` restores the original.
+    return partial(handler, number, sys._getframe())
