@@ -24,7 +24,7 @@ from benchmarks.harness.report import format_range, print_table
 from exactstream import BadRow, list_checkpoints
 from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.checkpoint.run_log import RunLog, RunLogSettings
-from exactstream.order.state import JobSettings, SourceSettings
+from exactstream.order.settings import JobSettings, SourceSettings
 from exactstream.storage import open_store
 from exactstream.testing.events import BatchReceived, RunJoined
 from exactstream.verification.log_reader import iterate_events

@@ -22,8 +22,9 @@ from exactstream.order.layout import LayoutCache, read_row_ids
 from exactstream.order.phase_planner import Planner
 from exactstream.order.resume import create_initial_state
 from exactstream.order.sequencer import Sequencer
+from exactstream.order.settings import JobSettings, PackingSettings, SourceSettings
 from exactstream.order.splits import list_positions, slice_ranges
-from exactstream.order.state import BadRow, JobSettings, PackingSettings, SourceSettings
+from exactstream.order.state import BadRow
 
 _BLOCK_ROW_COUNT = 4  # 64 KiB blocks of 16 KB rows.
 _CACHED_POSITION_COUNT = 64

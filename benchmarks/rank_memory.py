@@ -27,7 +27,8 @@ from exactstream.index import Index, open_index
 from exactstream.order.events import Confirmation, Progress
 from exactstream.order.ownership import get_owned_splits
 from exactstream.order.resume import create_initial_state
-from exactstream.order.state import JobSettings, PackingSettings, SourceCursors
+from exactstream.order.settings import JobSettings, PackingSettings
+from exactstream.order.state import SourceCursors
 from exactstream.pipeline.row_processor import RowProcessor
 from exactstream.pipeline.scheduler import PrefetchScheduler
 from exactstream.pipeline.settings import PipelineSettings

@@ -16,7 +16,7 @@ from benchmarks.harness.report import print_table
 from exactstream.order.defaults import choose_split_count
 from exactstream.order.layout import create_layout, read_row_ids
 from exactstream.order.resume import create_initial_state
-from exactstream.order.state import JobSettings, SourceSettings
+from exactstream.order.settings import JobSettings, SourceSettings
 
 _HEADER = [
     "Rows: topic",

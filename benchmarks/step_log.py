@@ -28,8 +28,9 @@ from exactstream.order.packing.token_rows import TokenRows
 from exactstream.order.phase_planner import Planner
 from exactstream.order.resume import create_initial_state
 from exactstream.order.sequencer import Sequencer
+from exactstream.order.settings import JobSettings, PackingSettings, SourceSettings
 from exactstream.order.shuffle import derive_keys
-from exactstream.order.state import BadRow, JobSettings, PackingSettings, SourceSettings
+from exactstream.order.state import BadRow
 from exactstream.step_log.builder import SegmentBuilder
 from exactstream.step_log.log import StepLog
 from exactstream.step_log.segments import SNAPSHOT_INTERVAL

@@ -15,7 +15,8 @@ from exactstream.checkpoint.run_log import RunLog, RunLogSettings
 from exactstream.index import open_index
 from exactstream.order.layout import create_layout, read_row_ids
 from exactstream.order.resume import create_initial_state
-from exactstream.order.state import DEFAULT_SOURCE_NAME, JobSettings, SourceCursors
+from exactstream.order.settings import DEFAULT_SOURCE_NAME, JobSettings
+from exactstream.order.state import SourceCursors
 from exactstream.runtime.sources import describe_source
 from exactstream.storage import open_store
 

@@ -17,7 +17,7 @@ from exactstream.errors import ConfigurationError, GroupError
 from exactstream.metrics import LoaderMetrics
 from exactstream.options import BalanceOptions, BatchSizes, LoaderOptions, PackingOptions, Source
 from exactstream.order.batch_sizes import apply_targets
-from exactstream.order.state import JobSettings
+from exactstream.order.settings import JobSettings
 from exactstream.runtime import configuration, iteration_checks
 from exactstream.runtime.base_run import BaseRun
 from exactstream.runtime.configuration import MAX_SPLIT_COUNT

@@ -7,7 +7,8 @@ from msgspec.structs import replace
 from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.checkpoint.run_log import RunLog, RunLogSettings
 from exactstream.order.resume import create_initial_state
-from exactstream.order.state import BadRow, JobSettings, SourceCursors, SourceSettings
+from exactstream.order.settings import JobSettings, SourceSettings
+from exactstream.order.state import BadRow, SourceCursors
 
 JOB = JobSettings((SourceSettings("default", "fingerprint", 1000),), 4, 4)
 

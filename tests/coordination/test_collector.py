@@ -6,7 +6,7 @@ from exactstream.coordination.coordinator import quorum
 from exactstream.coordination.coordinator.validator import RunValidator
 from exactstream.coordination.messages import CursorReport
 from exactstream.order.resume import create_initial_state
-from exactstream.order.state import JobSettings, SourceSettings
+from exactstream.order.settings import JobSettings, SourceSettings
 from tests.support.memory_job import MemoryJob
 
 

@@ -11,7 +11,7 @@ from exactstream.elastic.checkpoints import GroupCheckpoints, NextBlockTable
 from exactstream.elastic.group_log import GroupLog
 from exactstream.elastic.launch import Launch
 from exactstream.elastic.validator import GroupValidator
-from exactstream.order.state import BatchSizeTarget, JobSettings, SourceSettings
+from exactstream.order.settings import BatchSizeTarget, JobSettings, SourceSettings
 from tests.step_log.test_log_states import LoggedJob
 
 BATCH_SIZE = 8

@@ -15,7 +15,8 @@ from exactstream.order.events import (
     TransformNotice,
 )
 from exactstream.order.resume import create_initial_state
-from exactstream.order.state import JobSettings, ProbeResult, SourceSettings
+from exactstream.order.settings import JobSettings, SourceSettings
+from exactstream.order.state import ProbeResult
 
 JOB = JobSettings((SourceSettings("web", "", 100_000),), 8, 8)
 REPORT = FailureReport(7, "web", 0, [FailedRow(5)])

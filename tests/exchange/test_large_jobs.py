@@ -9,7 +9,7 @@ from exactstream.order.buffers import QueueUpdate
 from exactstream.order.defaults import choose_split_count
 from exactstream.order.resume import create_initial_state
 from exactstream.order.sequencer import Sequencer
-from exactstream.order.state import JobSettings, SourceSettings
+from exactstream.order.settings import JobSettings, SourceSettings
 
 WORLD_SIZE, ROW_COUNT = 8192, 2_400_000_000
 

@@ -14,7 +14,7 @@ from exactstream import (
     Source,
     iterate_bad_rows,
 )
-from exactstream.order.state import JobSettings, PackingSettings, SourceSettings
+from exactstream.order.settings import JobSettings, PackingSettings, SourceSettings
 from tests.support.loader_jobs import create_corpus, list_shuffled_row_ids, run_ranks
 from tests.support.progress import save_progress
 from tests.support.sequential_model import ModelSource, SequentialModel, divide_step

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from exactstream import Loader, PackingOptions, Source
 from exactstream.order.resume import create_initial_state, create_resumed_state
-from exactstream.order.state import JobSettings, SourceSettings
+from exactstream.order.settings import JobSettings, SourceSettings
 from tests.support.consume_job import ConsumeJob
 from tests.support.loader_jobs import create_corpus, run_ranks
 from tests.support.progress import save_progress

@@ -10,7 +10,8 @@ import pytest
 from msgspec.structs import replace
 
 from exactstream.order.resume import create_initial_state, create_resumed_state
-from exactstream.order.state import Exclusions, JobSettings, PackingSettings, SourceSettings
+from exactstream.order.settings import JobSettings, PackingSettings, SourceSettings
+from exactstream.order.state import Exclusions
 from tests.support.job_changes import (
     draw_item_format,
     draw_row_changes,

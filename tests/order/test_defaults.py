@@ -1,7 +1,7 @@
 import pytest
 
 from exactstream.order.defaults import choose_lane_counts, choose_split_count
-from exactstream.order.state import JobSettings, SourceSettings
+from exactstream.order.settings import JobSettings, SourceSettings
 
 
 @pytest.mark.parametrize(

@@ -14,7 +14,7 @@ from exactstream.order import changes
 from exactstream.order.batch_sizes import apply_world_size, choose_batch_size
 from exactstream.order.mixer import Mixer, choose_column_stride
 from exactstream.order.resume import create_initial_state, create_resumed_state
-from exactstream.order.state import BatchSizeTarget
+from exactstream.order.settings import BatchSizeTarget
 from tests.order.test_against_model import MAX_BATCH_SIZE, Scenario
 from tests.support.job_changes import draw_schedules
 from tests.support.memory_job import MemoryJob, list_items

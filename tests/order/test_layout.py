@@ -9,8 +9,8 @@ from exactstream.index.reading.row_selection import RowSelection
 from exactstream.order.layout import create_layout, read_row_ids
 from exactstream.order.layout_v2 import LayoutV2, list_multipliers
 from exactstream.order.resume import create_initial_state
+from exactstream.order.settings import JobSettings, SourceSettings
 from exactstream.order.splits import list_positions
-from exactstream.order.state import JobSettings, SourceSettings
 
 
 class Corpus:

@@ -6,7 +6,7 @@ import pytest
 
 from exactstream.order.resume import create_initial_state
 from exactstream.order.sequencer import Sequencer
-from exactstream.order.state import JobSettings, SourceSettings
+from exactstream.order.settings import JobSettings, SourceSettings
 from tests.support.memory_job import MemoryJob, list_items
 
 ROW_COUNT, SPLIT_COUNT = 1200, 30

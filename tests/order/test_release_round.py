@@ -6,7 +6,8 @@ from msgspec.structs import replace
 from exactstream.order.ragged import EMPTY_INTEGERS
 from exactstream.order.resume import create_initial_state
 from exactstream.order.sequencer import Sequencer
-from exactstream.order.state import JobSettings, OmittedSteps, SourceSettings
+from exactstream.order.settings import JobSettings, SourceSettings
+from exactstream.order.state import OmittedSteps
 from exactstream.order.steps import AssembledRounds, CursorChanges, compute_release_round
 
 SPLIT_COUNT = 3

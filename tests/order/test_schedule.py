@@ -6,7 +6,8 @@ import pytest
 
 from exactstream.order.mixer import Mixer
 from exactstream.order.schedule import create_schedule
-from exactstream.order.state import Phase, SourcePhase, SourceSettings
+from exactstream.order.settings import SourceSettings
+from exactstream.order.state import Phase, SourcePhase
 
 
 def list_slot_sources(weights, split_count, first_round, round_count, order_version, period=1):

@@ -22,7 +22,7 @@ from exactstream.order.events import PhaseChange, SummaryRequest
 from exactstream.order.packing.token_rows import TokenRows
 from exactstream.order.phase_planner import Planner
 from exactstream.order.resume import create_initial_state
-from exactstream.order.state import JobSettings, PackingSettings, SourceSettings
+from exactstream.order.settings import JobSettings, PackingSettings, SourceSettings
 from exactstream.pipeline.scheduler import PrefetchScheduler, TaskResult
 from exactstream.pipeline.settings import PipelineSettings
 from exactstream.pipeline.step_queue import REFILL_SHARE, REQUIRED_STEP_COUNT

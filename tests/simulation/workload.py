@@ -8,13 +8,8 @@ from msgspec.structs import replace
 
 from exactstream.checkpoint.resume.corpora import CorpusFiles
 from exactstream.order.row_ranges import RowRanges
-from exactstream.order.state import (
-    CompiledRowIds,
-    Exclusions,
-    JobSettings,
-    PackingSettings,
-    SourceSettings,
-)
+from exactstream.order.settings import JobSettings, PackingSettings, SourceSettings
+from exactstream.order.state import CompiledRowIds, Exclusions
 from tests.support.job_changes import (
     draw_item_format,
     draw_row_changes,

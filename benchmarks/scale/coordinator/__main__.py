@@ -19,8 +19,8 @@ from benchmarks.scale.coordinator.trainer import STEP_SECONDS
 from benchmarks.scale.hosts import HostPool
 from exactstream.checkpoint.run_log import RunLog, RunLogSettings
 from exactstream.coordination.messages import RunSettings
+from exactstream.order.settings import DEFAULT_SOURCE_NAME, JobSettings, SourceSettings
 from exactstream.order.splits import count_positions
-from exactstream.order.state import DEFAULT_SOURCE_NAME, JobSettings, SourceSettings
 from exactstream.storage import open_store
 
 _MIN_SPLIT_COUNT = 3072

@@ -21,7 +21,7 @@ from exactstream import iterate_bad_rows, list_checkpoints
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.records import CheckpointEntry
 from exactstream.order.defaults import choose_split_count
-from exactstream.order.state import DEFAULT_SOURCE_NAME, JobSettings, SourceSettings
+from exactstream.order.settings import DEFAULT_SOURCE_NAME, JobSettings, SourceSettings
 from exactstream.storage import Store, open_store
 
 _CHECKPOINT_STEPS = 5000

@@ -12,7 +12,8 @@ from exactstream.coordination.messages import CursorReport
 from exactstream.order.buffers import QueueUpdate
 from exactstream.order.layout import create_layout, read_row_ids
 from exactstream.order.sequencer import Sequencer
-from exactstream.order.state import JobSettings, JobState
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import JobState
 from exactstream.order.steps import ROW_ID, Step
 
 _PREFETCH_ROUNDS = (256, 512)  # Each rank draws its depth from this range for every window.

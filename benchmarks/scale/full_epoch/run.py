@@ -13,7 +13,7 @@ from exactstream.coordination.coordinator.collector import CheckpointCollector
 from exactstream.coordination.coordinator.validating_planner import ValidatingPlanner
 from exactstream.coordination.messages import CheckpointOutcome, RunSettings
 from exactstream.order.events import PlannerEvent, SummaryRequest
-from exactstream.order.state import JobSettings
+from exactstream.order.settings import JobSettings
 from exactstream.storage import Store
 
 

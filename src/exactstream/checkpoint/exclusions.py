@@ -23,7 +23,8 @@ from exactstream.checkpoint.names import EXCLUSION_DIRECTORY
 from exactstream.checkpoint.records import LogRecord
 from exactstream.checkpoint.resume.corpora import CorpusFiles, JobExclusions, find_file_table
 from exactstream.errors import ConfigurationError
-from exactstream.order.state import Exclusions, JobSettings, SourceSettings
+from exactstream.order.settings import JobSettings, SourceSettings
+from exactstream.order.state import Exclusions
 from exactstream.storage import Store
 from exactstream.threads import map_requests
 

@@ -15,7 +15,8 @@ from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.names import LONG_ROW_DIRECTORY, is_own_name
 from exactstream.checkpoint.takedowns import is_approved
 from exactstream.order.packing.token_rows import TokenArray, compute_token_checksum
-from exactstream.order.state import JobState, SourceSettings
+from exactstream.order.settings import SourceSettings
+from exactstream.order.state import JobState
 from exactstream.storage import Store
 
 _DIGEST_BYTES = 8

@@ -15,7 +15,8 @@ from exactstream.order.changes import (
     has_new_schedule,
 )
 from exactstream.order.live_weights import WeightChange, merge_recorded_changes
-from exactstream.order.state import ORDER_VERSION, JobSettings, JobState
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import ORDER_VERSION, JobState
 from exactstream.storage import Store
 
 

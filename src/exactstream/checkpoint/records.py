@@ -9,7 +9,8 @@ from msgspec import Struct
 
 from exactstream.checkpoint.encoding import ObjectReference
 from exactstream.errors import ConfigurationError
-from exactstream.order.state import DeferredSkip, JobSettings, JobState
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import DeferredSkip, JobState
 
 MAX_METADATA_BYTES = 1 << 20
 MAX_METADATA_DEPTH = 200  # A resume must decode it, perhaps deeper in its call stack.

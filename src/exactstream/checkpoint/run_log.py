@@ -40,7 +40,8 @@ from exactstream.checkpoint.skips.replay import ReplayResult
 from exactstream.checkpoint.takedowns import TakedownTiming, write_takedown_objects
 from exactstream.checkpoint.weight_requests import delete_weight_answers, read_weight_requests
 from exactstream.errors import CheckpointOutcomeUnknownError, DamagedCheckpointError
-from exactstream.order.state import JobSettings, JobState
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import JobState
 from exactstream.storage import Store, check_conditional_create
 
 __all__ = ["NO_CHECKPOINT", "ResumePoint", "RunLog", "RunLogSettings"]

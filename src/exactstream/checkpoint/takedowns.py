@@ -13,7 +13,7 @@ from functools import cache, partial
 from exactstream.checkpoint.encoding import compute_checksum, encode_object, read_object
 from exactstream.checkpoint.names import TAKEDOWN_DIRECTORY, is_own_name
 from exactstream.checkpoint.resume.corpora import CorpusFiles, JobExclusions, RecordedRows
-from exactstream.order.state import JobSettings, SourceSettings
+from exactstream.order.settings import JobSettings, SourceSettings
 from exactstream.storage import Store
 from exactstream.threads import map_requests
 

@@ -27,7 +27,8 @@ from exactstream.cli.output import (
     write_text,
 )
 from exactstream.errors import ConfigurationError
-from exactstream.order.state import DEFAULT_SOURCE_NAME, DROPPED_STAGE, BadRow
+from exactstream.order.settings import DEFAULT_SOURCE_NAME
+from exactstream.order.state import DROPPED_STAGE, BadRow
 
 _FILTER_NAMES = ("source", "epoch", "path", "stage", "error_type")
 _DEFAULT_GROUP_COUNT = 10

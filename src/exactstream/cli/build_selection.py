@@ -10,7 +10,7 @@ from exactstream.cli.checkpoint_location import open_location
 from exactstream.errors import ConfigurationError, StorageError
 from exactstream.index import Index
 from exactstream.index.deletion.takedown_scope import identify_rows
-from exactstream.order.state import DEFAULT_SOURCE_NAME
+from exactstream.order.settings import DEFAULT_SOURCE_NAME
 
 
 def select_build(arguments: argparse.Namespace, latest_index: Index, source_name: str) -> Index:

@@ -17,7 +17,7 @@ from exactstream.cli.demo_corpus import ROW_COUNT, SHARD_COUNT, generate_demo_co
 from exactstream.cli.output import add_json_option, print_line, print_result
 from exactstream.cli.verify import print_report
 from exactstream.errors import ConfigurationError, ExactStreamError
-from exactstream.order.state import DEFAULT_SOURCE_NAME
+from exactstream.order.settings import DEFAULT_SOURCE_NAME
 from exactstream.testing.launcher import ElasticWorkerGroup, WorkerGroup
 from exactstream.testing.quorum import Resize
 from exactstream.verification.expected_rows import DataFiles

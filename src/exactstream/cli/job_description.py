@@ -8,7 +8,7 @@ from exactstream.checkpoint.manifest import Manifest, read_manifest
 from exactstream.checkpoint.records import LogRecord
 from exactstream.errors import DamagedCheckpointError
 from exactstream.order.batch_sizes import apply_targets, find_next_schedule_step
-from exactstream.order.state import WHOLE_SUBSET, Changes
+from exactstream.order.settings import WHOLE_SUBSET, Changes
 from exactstream.storage import Store
 
 

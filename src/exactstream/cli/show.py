@@ -34,7 +34,7 @@ from exactstream.formats import ReadOptions
 from exactstream.importing import import_optional_transform, import_transform
 from exactstream.index import Index, open_index
 from exactstream.options import Source, TransformOptions
-from exactstream.order.state import PackingSettings
+from exactstream.order.settings import PackingSettings
 from exactstream.replay import ReplayedStep, StepReplayer
 from exactstream.replay.items import RankAssignment
 from exactstream.runtime.balance import describe_balance

@@ -20,17 +20,12 @@ from exactstream.cli.format_arguments import (
     create_token_options,
 )
 from exactstream.cli.loader_arguments import add_bad_row_error_option, list_bad_row_errors
-from exactstream.cli.output import (
-    add_json_option,
-    print_line,
-    print_result,
-    print_table,
-)
+from exactstream.cli.output import add_json_option, print_line, print_result, print_table
 from exactstream.index import open_index
 from exactstream.index.file_table import read_file_table
 from exactstream.index.history.matched_rows import load_inherited_values
 from exactstream.index.reading.reader import read_root
-from exactstream.order.state import DEFAULT_SOURCE_NAME
+from exactstream.order.settings import DEFAULT_SOURCE_NAME
 from exactstream.storage import open_store
 from exactstream.verification.expected_rows import DataFiles
 from exactstream.verification.report import (

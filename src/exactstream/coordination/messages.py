@@ -20,7 +20,8 @@ from exactstream.checkpoint.status import RunStatus
 from exactstream.exchange.messages import ExchangeEvent, ExchangeRequest
 from exactstream.metrics import Stall
 from exactstream.order.events import Message, PlannerEvent, SequencerEvent
-from exactstream.order.state import BlockRecords, JobSettings, JobState, SourceCursors
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import BlockRecords, JobState, SourceCursors
 
 PROTOCOL_VERSION = 5
 NO_JOB = JobSettings(sources=(), global_batch_size=1, default_split_count=1)

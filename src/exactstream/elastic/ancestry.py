@@ -10,7 +10,8 @@ from exactstream.checkpoint.records import CheckpointEntry, LogRecord, StartReco
 from exactstream.checkpoint.step_log.lineage_store import LineageStore
 from exactstream.errors import CheckpointError
 from exactstream.order.batch_sizes import splice_batch_sizes
-from exactstream.order.state import BadRow, JobSettings
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import BadRow
 from exactstream.step_log.positions import ModelPosition
 
 

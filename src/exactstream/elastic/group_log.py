@@ -10,11 +10,7 @@ from msgspec.structs import replace
 
 from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.checkpoint.checkpoint_writer import CheckpointRequest, CheckpointWriter
-from exactstream.checkpoint.log import (
-    confirm_new_location,
-    read_log_end,
-    read_record,
-)
+from exactstream.checkpoint.log import confirm_new_location, read_log_end, read_record
 from exactstream.checkpoint.manifest import SettingsChange, read_changes_until, read_manifest
 from exactstream.checkpoint.record_writer import RecordWriter, create_location_error
 from exactstream.checkpoint.records import (
@@ -42,7 +38,8 @@ from exactstream.errors import (
     RunSupersededError,
 )
 from exactstream.order.batch_sizes import apply_targets, apply_world_size
-from exactstream.order.state import JobSettings, JobState
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import JobState
 from exactstream.step_log.positions import ModelPosition
 from exactstream.storage import Store
 

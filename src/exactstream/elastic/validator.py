@@ -6,7 +6,8 @@ from typing import NamedTuple
 from exactstream.coordination.coordinator.failure_router import FailureRouter
 from exactstream.coordination.coordinator.validator import Probe, TransformValidator
 from exactstream.order.events import ProbeRequest, ValidationReport, ValidatorEvent
-from exactstream.order.state import JobSettings, JobState
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import JobState
 
 _NO_OWNER = -1  # Its probes wait for the next ownership.
 

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from exactstream.order.changes import count_items
-from exactstream.order.state import JobSettings
+from exactstream.order.settings import JobSettings
 
 
 @dataclass(frozen=True)

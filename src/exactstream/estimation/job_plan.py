@@ -12,7 +12,7 @@ from exactstream.estimation.store_load import StoreLoad, predict_store_load
 from exactstream.estimation.worker_memory import predict_memory
 from exactstream.index import Index
 from exactstream.order.balance import MIN_UTILIZATION, compute_balance
-from exactstream.order.state import JobSettings
+from exactstream.order.settings import JobSettings
 from exactstream.runtime.balance import describe_balance
 from exactstream.runtime.configuration import set_batch_sizes
 

@@ -16,7 +16,7 @@ from exactstream.index.shuffled.blocks import TABLE_BYTES_PER_ROW
 from exactstream.order.batch_sizes import apply_targets
 from exactstream.order.changes import check_weights
 from exactstream.order.defaults import choose_lane_counts, choose_split_count
-from exactstream.order.state import JobSettings, PackingSettings
+from exactstream.order.settings import JobSettings, PackingSettings
 from exactstream.reading.read_planner import TOKEN_BYTES
 from exactstream.reading.row_store import OPEN_ROW_OVERHEAD_BYTES
 from exactstream.runtime.configuration import set_batch_sizes

@@ -10,7 +10,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from exactstream.order.schedule import create_next_phase
-from exactstream.order.state import BatchSizeTarget, JobSettings, JobState
+from exactstream.order.settings import BatchSizeTarget, JobSettings
+from exactstream.order.state import JobState
 
 
 class SchedulePosition(NamedTuple):

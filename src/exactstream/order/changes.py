@@ -11,7 +11,8 @@ from msgspec.structs import replace
 from exactstream.errors import ConfigurationError
 from exactstream.order.batch_sizes import apply_targets
 from exactstream.order.mixer import choose_column_stride
-from exactstream.order.state import Changes, JobSettings, JobState, Phase, get_scheduled_value
+from exactstream.order.settings import Changes, JobSettings, get_scheduled_value
+from exactstream.order.state import JobState, Phase
 
 _Schedule = tuple[float, Changes[float]]  # The value at step 0, and its changes.
 # The name of each schedule of a run, that schedule, and the one of an earlier run.

@@ -7,7 +7,8 @@ from functools import partial
 from exactstream.order.changes import compute_column_layout, count_built_items
 from exactstream.order.defaults import choose_lane_counts
 from exactstream.order.schedule import create_next_phase
-from exactstream.order.state import Changes, JobSettings, JobState, T, get_scheduled_value
+from exactstream.order.settings import Changes, JobSettings, T, get_scheduled_value
+from exactstream.order.state import JobState
 
 ALL_STEPS = range(sys.maxsize)
 

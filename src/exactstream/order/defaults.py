@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from exactstream.order.batch_sizes import apply_targets
 from exactstream.order.changes import compute_period
-from exactstream.order.state import JobSettings, PackingSettings, SourceSettings
+from exactstream.order.settings import JobSettings, PackingSettings, SourceSettings
 
 _MAX_LANE_COUNT = 16  # Two steps share at most 1 / lane_count of their blocks.
 _MIN_SPLIT_COUNT = 64  # Leaves room for a small global_batch_size to grow at a resume.

@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from exactstream.order.changes import count_built_items
 from exactstream.order.schedule_base import Schedule
-from exactstream.order.state import JobSettings, JobState, Phase
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import JobState, Phase
 
 
 class EpochSteps:

@@ -6,10 +6,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from exactstream.order.ownership import select_owned
+from exactstream.order.settings import Partition
 from exactstream.order.splits import Ranges
 from exactstream.order.state import (
     BadRow,
-    Partition,
     Phase,
     ProbeResult,
     SourcePhase,

@@ -11,8 +11,9 @@ from exactstream.order.layout_base import Layout
 from exactstream.order.layout_subset import SubsetLayout
 from exactstream.order.layout_v2 import LayoutV2
 from exactstream.order.row_ranges import RowRanges
+from exactstream.order.settings import WHOLE_SUBSET, JobSettings, Partition
 from exactstream.order.shuffle import IntArray, compute_offsets, derive_key
-from exactstream.order.state import WHOLE_SUBSET, JobSettings, Partition, Phase, SourcePhase
+from exactstream.order.state import Phase, SourcePhase
 
 
 class _RowMap(Protocol):

@@ -13,7 +13,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from exactstream.errors import ConfigurationError
-from exactstream.order.state import Changes, JobSettings, LiveWeights, Phase
+from exactstream.order.settings import Changes, JobSettings
+from exactstream.order.state import LiveWeights, Phase
 
 
 class WeightChange(Struct, frozen=True):

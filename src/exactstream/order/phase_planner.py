@@ -20,14 +20,8 @@ from exactstream.order.frozen.transitions_v1 import RulesV1
 from exactstream.order.live_weights import WeightQueue
 from exactstream.order.ownership import get_owned_splits, get_owner
 from exactstream.order.schedule import create_next_phase, create_schedule
-from exactstream.order.state import (
-    NONDETERMINISM_MESSAGE,
-    JobSettings,
-    JobState,
-    LiveWeights,
-    Phase,
-    SourceSettings,
-)
+from exactstream.order.settings import JobSettings, SourceSettings
+from exactstream.order.state import NONDETERMINISM_MESSAGE, JobState, LiveWeights, Phase
 from exactstream.order.transitions import PhaseTables, SourceSummaries, Transition, TransitionRules
 from exactstream.order.transitions_v2 import RulesV2
 

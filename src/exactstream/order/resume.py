@@ -24,10 +24,10 @@ from exactstream.order.resume_checks import check_resumable, list_shortened_sour
 from exactstream.order.row_changes import apply_row_changes, start_withholding
 from exactstream.order.schedule import create_next_phase, create_schedule
 from exactstream.order.schedule_base import compute_shares
+from exactstream.order.settings import JobSettings
 from exactstream.order.splits import create_split_table
 from exactstream.order.state import (
     ORDER_VERSION,
-    JobSettings,
     JobState,
     Phase,
     SourceCursors,

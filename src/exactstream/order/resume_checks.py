@@ -16,7 +16,8 @@ from exactstream.order.comparison import find_differing_step
 from exactstream.order.packing.token_ranges import SAME_TOKENS_CHECKSUM
 from exactstream.order.row_changes import has_same_tokenization
 from exactstream.order.schedule import create_next_phase
-from exactstream.order.state import JobSettings, JobState, Phase
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import JobState, Phase
 
 
 def check_resumable(settings: JobSettings, saved: JobSettings, state: JobState) -> None:

@@ -6,15 +6,8 @@ from msgspec.structs import replace
 
 from exactstream.order.packing.token_ranges import CHANGED_TOKENS_CHECKSUM, SAME_TOKENS_CHECKSUM
 from exactstream.order.schedule import create_next_phase
-from exactstream.order.state import (
-    JobSettings,
-    JobState,
-    Phase,
-    SourceCursors,
-    SourcePhase,
-    SourceSettings,
-    TokenRanges,
-)
+from exactstream.order.settings import JobSettings, SourceSettings
+from exactstream.order.state import JobState, Phase, SourceCursors, SourcePhase, TokenRanges
 
 
 def apply_row_changes(settings: JobSettings, saved: JobSettings, state: JobState) -> JobState:

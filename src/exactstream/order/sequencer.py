@@ -26,14 +26,13 @@ from exactstream.order.packing.token_buffer import TokenBuffer
 from exactstream.order.queues import BAD_ROW_COUNT, CURSOR, QueueTable, restart_cursors
 from exactstream.order.ragged import EMPTY_INTEGERS
 from exactstream.order.schedule import create_schedule
+from exactstream.order.settings import JobSettings, Partition
 from exactstream.order.shuffle import IntArray
 from exactstream.order.slots import SlotTable
 from exactstream.order.splits import Ranges
 from exactstream.order.state import (
     NONDETERMINISM_MESSAGE,
-    JobSettings,
     JobState,
-    Partition,
     TokenRanges,
     get_job_epoch,
     needs_lookahead,

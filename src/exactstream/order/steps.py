@@ -13,8 +13,9 @@ from msgspec import Struct
 from exactstream.order.ownership import get_owner
 from exactstream.order.packing.sequences import PackedSequences, concatenate_sequences
 from exactstream.order.queues import CursorSnapshot
+from exactstream.order.settings import JobSettings
 from exactstream.order.shuffle import IntArray, derive_keys
-from exactstream.order.state import BadRow, JobSettings, JobState, OmittedSteps, get_next_step
+from exactstream.order.state import BadRow, JobState, OmittedSteps, get_next_step
 
 ROW_ID, SPLIT_ID, SOURCE_INDEX, SOURCE_EPOCH = range(4)  # The rows of `Step.ids`.
 _NO_IDS: IntArray = np.empty((4, 0), np.int64)

@@ -28,15 +28,9 @@ from exactstream.order.mixer import Mixer
 from exactstream.order.row_changes import withhold_deferred_rows
 from exactstream.order.schedule_base import Schedule, compute_shares
 from exactstream.order.schedule_v2 import get_phase_mixer
+from exactstream.order.settings import JobSettings
 from exactstream.order.splits import Ranges, divide_proportionally, move_suffixes
-from exactstream.order.state import (
-    JobSettings,
-    JobState,
-    Phase,
-    SourcePhase,
-    needs_lookahead,
-    selects_rows,
-)
+from exactstream.order.state import JobState, Phase, SourcePhase, needs_lookahead, selects_rows
 from exactstream.order.tails import Tail
 from exactstream.order.transitions import (
     PhaseTables,

@@ -15,22 +15,12 @@ from exactstream.formats.images import has_decoded_images, load_images
 from exactstream.formats.row_table import CODEC, create_object_array, map_values
 from exactstream.formats.token_blocks import TokenLayout, locate_tokens, remove_separator
 from exactstream.order.buffers import SkippedRows
-from exactstream.order.events import (
-    FailureReply,
-    PhaseChange,
-    PlannerEvent,
-    ValidationReport,
-)
+from exactstream.order.events import FailureReply, PhaseChange, PlannerEvent, ValidationReport
 from exactstream.order.packing.token_rows import NO_TOKENS, TokenRows
 from exactstream.order.ragged import encode_runs
+from exactstream.order.settings import list_plain_sources
 from exactstream.order.shuffle import IntArray
-from exactstream.order.state import (
-    DROPPED_STAGE,
-    BadRow,
-    JobState,
-    list_accepted_errors,
-    list_plain_sources,
-)
+from exactstream.order.state import DROPPED_STAGE, BadRow, JobState, list_accepted_errors
 from exactstream.pipeline.confirmation_gate import ConfirmationGate, FailureGroup
 from exactstream.pipeline.scheduler import PrefetchScheduler, TaskResult
 from exactstream.pipeline.settings import PipelineSettings

@@ -11,7 +11,7 @@ from exactstream.index import Index
 from exactstream.options import PrefetchOptions
 from exactstream.order.batch_sizes import apply_targets
 from exactstream.order.ownership import get_owned_splits
-from exactstream.order.state import JobSettings
+from exactstream.order.settings import JobSettings
 
 
 @dataclass(frozen=True)

@@ -5,8 +5,9 @@ import numpy as np
 from exactstream.index import Index
 from exactstream.order.layout import create_layout
 from exactstream.order.layout_base import Layout
+from exactstream.order.settings import JobSettings
 from exactstream.order.shuffle import IntArray
-from exactstream.order.state import JobSettings, Phase
+from exactstream.order.state import Phase
 from exactstream.threads import map_requests
 
 

@@ -18,8 +18,9 @@ from exactstream.order.ragged import (
 )
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.sequencer import Sequencer
+from exactstream.order.settings import JobSettings
 from exactstream.order.shuffle import IntArray, group_indices
-from exactstream.order.state import BlockRecords, JobSettings
+from exactstream.order.state import BlockRecords
 from exactstream.reading.block_cache import BlockCache
 from exactstream.reading.block_table import BlockSource, BlockTable, LocatedRows
 from exactstream.reading.memory import PAGE_SHARE, RESERVE_SHARE, subtract_index_bytes

@@ -27,11 +27,11 @@ from exactstream.order.resume import create_resumed_state
 from exactstream.order.row_ranges import RowRanges
 from exactstream.order.schedule import create_next_phase
 from exactstream.order.sequencer import Sequencer
+from exactstream.order.settings import JobSettings
 from exactstream.order.shuffle import IntArray, compute_offsets
 from exactstream.order.splits import count_positions
 from exactstream.order.state import (
     BadRow,
-    JobSettings,
     JobState,
     LiveWeights,
     ProbeResult,

@@ -30,8 +30,9 @@ from exactstream.index import Index
 from exactstream.order import step_rows
 from exactstream.order.resume import create_initial_state, create_resumed_state
 from exactstream.order.schedule_base import compute_shares
+from exactstream.order.settings import JobSettings
 from exactstream.order.shuffle import IntArray
-from exactstream.order.state import JobSettings, JobState, Phase, get_job_epoch
+from exactstream.order.state import JobState, Phase, get_job_epoch
 from exactstream.order.steps import Step
 from exactstream.reading.pass_rows import read_pass_row_ids
 from exactstream.replay.interval_replay import IntervalReplay

@@ -10,7 +10,7 @@ from exactstream.errors import ConfigurationError
 from exactstream.options import BalanceOptions, create_balance_settings
 from exactstream.order.balance import MIN_UTILIZATION, compute_balance
 from exactstream.order.packing.sequences import PackedFragment, PackedSequence
-from exactstream.order.state import PackingSettings
+from exactstream.order.settings import PackingSettings
 from exactstream.validation import check_type
 
 # `pad_to_multiple_of` adds segments of this length, and a CUDA grid holds at most 65,535 of them.

@@ -21,7 +21,7 @@ from exactstream.order.batch_sizes import apply_world_size
 from exactstream.order.changes import check_weights
 from exactstream.order.packing.payloads import convert_row
 from exactstream.order.packing.token_rows import convert_token_ids
-from exactstream.order.state import (
+from exactstream.order.settings import (
     DEFAULT_SOURCE_NAME,
     BatchSizeTarget,
     JobSettings,

@@ -35,7 +35,8 @@ from exactstream.index.file_table import encode_file_table, read_file_table
 from exactstream.index.history.overlap import BuildFiles, find_shared_file
 from exactstream.index.reading.token_header_check import check_token_headers
 from exactstream.order.row_ranges import RowRanges
-from exactstream.order.state import Exclusions, SourceSettings
+from exactstream.order.settings import SourceSettings
+from exactstream.order.state import Exclusions
 from exactstream.reading.pass_rows import read_pass_row_ids
 from exactstream.runtime.launch.replaced_indexes import pin_source
 from exactstream.storage.posix.store import PosixStore

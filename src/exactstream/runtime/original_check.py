@@ -7,7 +7,8 @@ from collections.abc import Callable, Mapping
 from exactstream.errors import DataError, StorageError
 from exactstream.index import Index
 from exactstream.index.reading.originals import check_original_files
-from exactstream.order.state import JobSettings, JobState, list_required_sources
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import JobState, list_required_sources
 from exactstream.storage.retry import timeout_handler
 from exactstream.storage.wait_clock import read_wait_clock
 

@@ -16,7 +16,7 @@ from exactstream.ipc.child_process import ChildProcess
 from exactstream.options import BalanceOptions, LoaderOptions, Source
 from exactstream.order.batch_sizes import apply_targets
 from exactstream.order.defaults import choose_split_count
-from exactstream.order.state import JobSettings
+from exactstream.order.settings import JobSettings
 from exactstream.pipeline.collation import Collator
 from exactstream.pipeline.launcher import PipelineLauncher
 from exactstream.pipeline.settings import PipelineSettings

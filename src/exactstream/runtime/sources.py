@@ -11,7 +11,7 @@ from exactstream.index.deletion.exclusions import ExclusionRequest
 from exactstream.index.layout import get_file_table_name
 from exactstream.index.reading.growing import follow_partitions
 from exactstream.options import LoaderOptions, Source
-from exactstream.order.state import WHOLE_SUBSET, SourceSettings
+from exactstream.order.settings import WHOLE_SUBSET, SourceSettings
 from exactstream.runtime.configuration import Topology, convert_text
 from exactstream.runtime.launch.replaced_indexes import set_first_partition
 from exactstream.runtime.launch.shared_roots import read_shared_roots

@@ -16,11 +16,11 @@ from exactstream.order.item_changes import ItemChanges, compute_item_checksums, 
 from exactstream.order.queues import restart_cursors
 from exactstream.order.ragged import EMPTY_INTEGERS
 from exactstream.order.schedule_base import compute_shares
+from exactstream.order.settings import JobSettings
 from exactstream.order.shuffle import IntArray
 from exactstream.order.state import (
     DROPPED_STAGE,
     BadRow,
-    JobSettings,
     JobState,
     Phase,
     SourceCursors,

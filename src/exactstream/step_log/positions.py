@@ -4,7 +4,8 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from exactstream.order.state import JobSettings, get_next_step
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import get_next_step
 from exactstream.order.steps import get_min_item_count
 from exactstream.step_log.log import StepLog
 

@@ -10,8 +10,9 @@ from exactstream.order.queues import BAD_ROW_COUNT, CURSOR, TOKEN_OFFSET
 from exactstream.order.ragged import encode_runs
 from exactstream.order.schedule import Schedule, create_schedule
 from exactstream.order.schedule_base import compute_shares
+from exactstream.order.settings import JobSettings
 from exactstream.order.shuffle import IntArray
-from exactstream.order.state import JobSettings, Phase, get_job_epoch
+from exactstream.order.state import Phase, get_job_epoch
 from exactstream.step_log.reports import LoggedPhase
 
 _MAX_ROUND_COUNT = 1 << 40

@@ -6,7 +6,8 @@ from collections import Counter
 from collections.abc import Callable
 
 from exactstream.order.events import FailureReply, ListedErrorType, ValidationReport
-from exactstream.order.state import BadRow, JobSettings
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import BadRow
 from exactstream.transform.failure_rate import BadRowRateMonitor
 from exactstream.transform.failures import Failure
 

@@ -17,18 +17,14 @@ import xxhash
 
 from exactstream.errors import TooManyBadRowsError, TransformError
 from exactstream.index import Index
+from exactstream.order.settings import JobSettings
 from exactstream.order.shuffle import derive_key
-from exactstream.order.state import JobSettings, ProbeResult
+from exactstream.order.state import ProbeResult
 from exactstream.reading.source_rows import SourceRow, read_rows
 from exactstream.transform.caller import RowContext, RowKeys, TransformResult, TransformTask
 from exactstream.transform.executor import TransformPool
 from exactstream.transform.failure_rate import RANGE_LENGTH, RangeTest
-from exactstream.transform.failures import (
-    FILTERED,
-    Failure,
-    FailureKind,
-    describe_remedy,
-)
+from exactstream.transform.failures import FILTERED, Failure, FailureKind, describe_remedy
 
 _FIRST_RETRY_SECONDS = 0.1
 _MAX_RETRY_SECONDS = 30.0

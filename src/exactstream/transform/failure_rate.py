@@ -9,7 +9,7 @@ import random
 from collections.abc import Iterator
 
 from exactstream.order.events import BadRowRateExceeded
-from exactstream.order.state import JobSettings, SourceSettings
+from exactstream.order.settings import JobSettings, SourceSettings
 
 RANGE_LENGTH = 64
 _SAMPLE_SIZES = (32, 64, 128, 256, 512, 1024)

@@ -17,16 +17,12 @@ from exactstream.order.events import (
     ValidationReport,
 )
 from exactstream.order.packing.token_rows import convert_token_ids
-from exactstream.order.state import JobSettings, JobState, list_plain_sources
+from exactstream.order.settings import JobSettings, list_plain_sources
+from exactstream.order.state import JobState
 from exactstream.reading.source_rows import SourceRow
 from exactstream.transform.digests import compute_value_digest
 from exactstream.transform.failure_classifier import FailureClassifier
-from exactstream.transform.probes import (
-    answer_probe,
-    load_probe_rows,
-    needs_read,
-    verify_failures,
-)
+from exactstream.transform.probes import answer_probe, load_probe_rows, needs_read, verify_failures
 
 _SAMPLE_READ_COUNT = 4
 

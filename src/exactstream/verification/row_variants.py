@@ -19,7 +19,7 @@ from exactstream.index.deletion.row_id_lists import find_listed_rows
 from exactstream.index.file_table import FileTable, decode_file_table
 from exactstream.index.subsets import select_subset
 from exactstream.order.row_ranges import RowRanges
-from exactstream.order.state import WHOLE_SUBSET, SourceSettings
+from exactstream.order.settings import WHOLE_SUBSET, SourceSettings
 from exactstream.storage import Location, StorageOptions, Store, open_store
 from exactstream.testing.events import LoggedSettings, LoggedSource
 from exactstream.verification.expected_rows import (

@@ -9,7 +9,7 @@ from pathlib import Path
 from exactstream.checkpoint.history import iterate_bad_rows
 from exactstream.checkpoint.log import read_records
 from exactstream.errors import ConfigurationError
-from exactstream.order.state import WHOLE_SUBSET
+from exactstream.order.settings import WHOLE_SUBSET
 from exactstream.storage import Location, StorageOptions, open_store
 from exactstream.testing.events import CheckpointFinished, ErrorRaised, GroupLeft
 from exactstream.verification.bad_row_checks import (
@@ -41,11 +41,7 @@ from exactstream.verification.report import (
     create_violations,
 )
 from exactstream.verification.row_checks import check_lineage
-from exactstream.verification.row_variants import (
-    RowVariants,
-    add_build_rows,
-    read_indexed_files,
-)
+from exactstream.verification.row_variants import RowVariants, add_build_rows, read_indexed_files
 from exactstream.verification.run_history import group_runs
 from exactstream.verification.runs import LoggedRun
 from exactstream.verification.step_checks import check_run

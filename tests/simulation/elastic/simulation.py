@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from exactstream.assignment.settings import BalanceSettings
 from exactstream.checkpoint.step_log import lineage_store
 from exactstream.order.mixer import choose_column_stride
-from exactstream.order.state import BatchSizeTarget
+from exactstream.order.settings import BatchSizeTarget
 from tests.simulation.elastic.faults import ElasticFaultInjector
 from tests.simulation.elastic.launch import Launch
 from tests.simulation.elastic.monitor import AmbiguousSkip, Monitor

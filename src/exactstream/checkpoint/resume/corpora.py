@@ -10,7 +10,8 @@ from msgspec.structs import replace
 from exactstream.checkpoint.names import FILE_TABLE_DIRECTORY, get_file_table_name
 from exactstream.checkpoint.step_log.logged_steps import ReadRowIds
 from exactstream.errors import ConfigurationError
-from exactstream.order.state import Exclusions, JobSettings, JobState, SourceSettings
+from exactstream.order.settings import JobSettings, SourceSettings
+from exactstream.order.state import Exclusions, JobState
 from exactstream.storage import Store
 from exactstream.threads import map_requests
 

@@ -35,8 +35,9 @@ from exactstream.checkpoint.step_log.lineages import open_lineage
 from exactstream.checkpoint.takedowns import TakedownTiming, UnwrittenObjects, check_takedowns
 from exactstream.checkpoint.weight_requests import read_recorded_changes
 from exactstream.order.resume import create_initial_state
+from exactstream.order.settings import JobSettings
 from exactstream.order.shuffle import IntArray
-from exactstream.order.state import JobSettings, JobState, Phase
+from exactstream.order.state import JobState, Phase
 from exactstream.storage import Store
 from exactstream.threads import DaemonThreadPool
 

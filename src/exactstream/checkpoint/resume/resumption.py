@@ -28,7 +28,8 @@ from exactstream.checkpoint.step_log.logged_steps import ReadRowIds
 from exactstream.checkpoint.weight_requests import WeightRequest
 from exactstream.order.resume_checks import check_new_run
 from exactstream.order.row_changes import has_same_tokenization
-from exactstream.order.state import JobSettings, JobState, Samples, list_required_sources
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import JobState, Samples, list_required_sources
 
 
 class ResumePoint(NamedTuple):

@@ -13,7 +13,7 @@ from exactstream.checkpoint.resume.corpora import (
     find_file_table,
 )
 from exactstream.errors import ConfigurationError
-from exactstream.order.state import SourceSettings
+from exactstream.order.settings import SourceSettings
 from exactstream.storage import Store
 
 _COMPILE_REMEDY = "For IDs of the current index, pass the output of compile_excluded_row_ids"

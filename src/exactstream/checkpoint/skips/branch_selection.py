@@ -23,7 +23,7 @@ from exactstream.checkpoint.skips.run_orders import RunOrderReader
 from exactstream.checkpoint.skips.skipped_rows import SkipStore
 from exactstream.errors import ConfigurationError, DamagedCheckpointError
 from exactstream.order.comparison import find_differing_step
-from exactstream.order.state import JobSettings
+from exactstream.order.settings import JobSettings
 
 
 class BranchSelector:

@@ -15,7 +15,8 @@ from exactstream.checkpoint.skips.branch_selection import BranchSelector
 from exactstream.checkpoint.skips.skipped_rows import SkipStore
 from exactstream.errors import ConfigurationError
 from exactstream.order.row_ranges import RowRanges
-from exactstream.order.state import JobSettings, JobState
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import JobState
 from exactstream.storage import Store
 
 logger = logging.getLogger(__name__)

@@ -23,8 +23,9 @@ from exactstream.order.batch_sizes import find_schedule_position
 from exactstream.order.changes import find_weight_step
 from exactstream.order.live_weights import WeightChange
 from exactstream.order.schedule_base import compute_shares
+from exactstream.order.settings import JobSettings
 from exactstream.order.splits import count_positions
-from exactstream.order.state import JobSettings, JobState, get_job_epoch
+from exactstream.order.state import JobState, get_job_epoch
 from exactstream.order.step_rows import decode_fragments, encode_fragments, list_positions
 
 RESTORE_REMEDY = "Restore the transform, the filter, and their libraries and settings"

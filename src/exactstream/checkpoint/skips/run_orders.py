@@ -18,7 +18,8 @@ from exactstream.checkpoint.skips.skipped_rows import (
 from exactstream.checkpoint.skips.step_settings import has_description, set_exclusion_keys
 from exactstream.errors import ConfigurationError
 from exactstream.order.comparison import have_same_rows
-from exactstream.order.state import JobSettings, Samples
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import Samples
 
 
 class RunOrderReader:

@@ -21,7 +21,8 @@ from exactstream.order.comparison import (
     find_differing_step,
     find_step_after_round,
 )
-from exactstream.order.state import JobSettings, OmittedSteps
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import OmittedSteps
 
 
 def select_skips(

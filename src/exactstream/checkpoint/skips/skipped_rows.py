@@ -22,17 +22,16 @@ from exactstream.order import step_rows
 from exactstream.order.live_weights import WeightChange
 from exactstream.order.resume import create_resumed_state
 from exactstream.order.row_ranges import RowRanges
+from exactstream.order.settings import JobSettings, SourceSettings
 from exactstream.order.shuffle import IntArray
 from exactstream.order.state import (
     DeferredSkip,
-    JobSettings,
     JobState,
     OmittedSteps,
     PendingSkipRows,
     Phase,
     Samples,
     SourcePhase,
-    SourceSettings,
     WithheldRows,
     get_job_epoch,
 )

@@ -7,7 +7,7 @@ from exactstream.checkpoint.encoding import compute_checksum
 from exactstream.checkpoint.exclusions import compute_exclusion_key
 from exactstream.checkpoint.records import StepSettings
 from exactstream.checkpoint.resume.corpora import JobExclusions
-from exactstream.order.state import JobSettings
+from exactstream.order.settings import JobSettings
 
 _MAX_DESCRIPTION_LENGTH = 400
 _STEP_SEPARATOR = " from step "

@@ -13,7 +13,8 @@ from exactstream.checkpoint.encoding import encode_object, read_object
 from exactstream.checkpoint.log import run_requests
 from exactstream.checkpoint.names import get_lineage_index_name, get_segment_name
 from exactstream.errors import CheckpointError, DamagedCheckpointError, StorageError
-from exactstream.order.state import BadRow, JobSettings, JobState
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import BadRow, JobState
 from exactstream.step_log.log import StepLog
 from exactstream.step_log.segments import SNAPSHOT_INTERVAL, Segment
 from exactstream.storage import Store

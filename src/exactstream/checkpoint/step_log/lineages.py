@@ -29,7 +29,8 @@ from exactstream.checkpoint.step_log.lineage_store import (
 )
 from exactstream.errors import DamagedCheckpointError
 from exactstream.order.batch_sizes import apply_targets
-from exactstream.order.state import JobSettings, JobState
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import JobState
 from exactstream.step_log.segments import SNAPSHOT_INTERVAL
 from exactstream.storage import Store
 

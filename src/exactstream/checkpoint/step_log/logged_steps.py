@@ -10,8 +10,9 @@ from msgspec.structs import replace
 from exactstream.checkpoint.step_log.lineage_store import LineageStore
 from exactstream.errors import CheckpointError
 from exactstream.order import step_rows
+from exactstream.order.settings import JobSettings
 from exactstream.order.shuffle import IntArray
-from exactstream.order.state import JobSettings, JobState, Phase
+from exactstream.order.state import JobState, Phase
 from exactstream.step_log.positions import Position, StepExtent, cut_step
 from exactstream.step_log.rows import describe_items
 

@@ -12,7 +12,8 @@ from exactstream.order.events import (
     ValidationReport,
 )
 from exactstream.order.phase_planner import Planner
-from exactstream.order.state import JobSettings, JobState
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import JobState
 from exactstream.order.transitions import Transition
 from exactstream.step_log.reports import LoggedPhase
 

@@ -25,9 +25,9 @@ from exactstream.order.events import (
     ValidatorEvent,
 )
 from exactstream.order.phase_planner import check_bad_row_count
+from exactstream.order.settings import JobSettings
 from exactstream.order.state import (
     CHANGED_TRANSFORM_REMEDY,
-    JobSettings,
     JobState,
     Phase,
     ProbeResult,

@@ -17,7 +17,8 @@ from exactstream.checkpoint.weight_requests import (
 from exactstream.coordination.coordinator.log_writer import SubmitTask
 from exactstream.order.live_weights import WeightQueue, describe_weight_arguments
 from exactstream.order.schedule_base import compute_shares
-from exactstream.order.state import JobSettings, Phase
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import Phase
 from exactstream.storage import Store
 
 _UNKNOWN_REASON = "an earlier coordinator found its step planned, or its weights invalid"

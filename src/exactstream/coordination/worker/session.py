@@ -70,7 +70,8 @@ from exactstream.order.events import (
     ProbeFailure,
     SequencerEvent,
 )
-from exactstream.order.state import JobSettings, JobState
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import JobState
 
 # A `Join` has only the digest of larger settings, such as long schedules.
 _MAX_JOIN_SETTINGS_BYTES = 64 << 10

@@ -9,7 +9,7 @@ from exactstream.elastic.coordinator.workers import PendingGroup, fail_join
 from exactstream.elastic.group_log import GroupLog, GroupRecord, create_position_error
 from exactstream.elastic.messages import Position
 from exactstream.errors import CheckpointError, ConfigurationError, GroupError
-from exactstream.order.state import JobSettings
+from exactstream.order.settings import JobSettings
 from exactstream.step_log.log import StepLog
 
 

@@ -10,7 +10,8 @@ from exactstream.elastic.messages import PhaseProgress, Position
 from exactstream.errors import TransformError
 from exactstream.order.events import PlannerEvent, Progress, SummaryReport, SummaryRequest
 from exactstream.order.phase_planner import Planner
-from exactstream.order.state import NONDETERMINISM_MESSAGE, JobSettings
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import NONDETERMINISM_MESSAGE
 from exactstream.order.transitions import Transition
 from exactstream.step_log.log import StepLog
 from exactstream.step_log.reports import LoggedPhase

@@ -9,7 +9,7 @@ from exactstream.elastic.coordinator.production import LogProducer
 from exactstream.elastic.coordinator.steps import StepCutter, StepExtent
 from exactstream.elastic.member.plans import REFILL_DIVISOR
 from exactstream.elastic.messages import Consumption, MemberPlans, Position, Window
-from exactstream.order.state import JobSettings
+from exactstream.order.settings import JobSettings
 
 _MAX_STEPS_PER_MESSAGE = 16
 _KEPT_STEP_COUNT = 2  # Consumed steps stay with their owners for a join that repeats them.

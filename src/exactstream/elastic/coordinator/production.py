@@ -37,7 +37,8 @@ from exactstream.errors import TooManyBadRowsError, TransformError
 from exactstream.exchange.messages import PeerAddress
 from exactstream.order.events import Progress, SlotReport, ValidatorEvent
 from exactstream.order.phase_planner import check_bad_row_count
-from exactstream.order.state import JobSettings, JobState
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import JobState
 from exactstream.step_log.builder import SegmentBuilder
 from exactstream.step_log.reports import select_phase_change
 

@@ -1,7 +1,8 @@
 """Divides the log's items into the steps of one world size."""
 
 from exactstream.elastic.messages import Position
-from exactstream.order.state import JobSettings, OmittedSteps, get_next_step
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import OmittedSteps, get_next_step
 from exactstream.step_log.log import StepLog
 from exactstream.step_log.positions import StepExtent as StepExtent
 from exactstream.step_log.positions import cut_step

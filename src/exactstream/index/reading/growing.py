@@ -19,7 +19,8 @@ from exactstream.errors import ConfigurationError, DataError
 from exactstream.formats.base import Block, IntArray
 from exactstream.index import layout
 from exactstream.index.reading.reader import Index, read_root
-from exactstream.order.state import Exclusions, Partition
+from exactstream.order.settings import Partition
+from exactstream.order.state import Exclusions
 from exactstream.threads import start_daemon_thread
 
 logger = logging.getLogger(__name__)

@@ -39,8 +39,9 @@ from exactstream.index.shuffled.reader import CopyReader, create_tombstone_error
 from exactstream.index.subsets import select_earlier_rows, select_subset
 from exactstream.order.ragged import expand_ranges
 from exactstream.order.row_ranges import RowRanges
+from exactstream.order.settings import WHOLE_SUBSET, Partition
 from exactstream.order.shuffle import compute_offsets
-from exactstream.order.state import WHOLE_SUBSET, Exclusions, Partition
+from exactstream.order.state import Exclusions
 from exactstream.storage import Location, ObjectChangedError, StorageOptions, Store, open_store
 from exactstream.storage.urls import copy_credentials
 

@@ -9,8 +9,9 @@ from numpy.typing import NDArray
 
 from exactstream.index.deletion.row_id_lists import RowIdListReader
 from exactstream.order.row_ranges import RowRanges
+from exactstream.order.settings import WHOLE_SUBSET
 from exactstream.order.shuffle import IntArray
-from exactstream.order.state import WHOLE_SUBSET, Exclusions
+from exactstream.order.state import Exclusions
 from exactstream.storage import Store
 
 

@@ -11,7 +11,7 @@ from exactstream.integrations.trainers.trainer_state import has_fragments
 from exactstream.loader import Loader
 from exactstream.order.packing.sequences import PackedSequence, get_field_types
 from exactstream.order.packing.token_fields import IGNORED_LABEL, LABELS_FIELD
-from exactstream.order.state import PackingSettings
+from exactstream.order.settings import PackingSettings
 
 # The items of each microbatch fill the rows of its tensors: sequences, or fragments and padding.
 Microbatches = list[list[PackedSequence]]

@@ -7,9 +7,10 @@ from msgspec.structs import replace
 
 from exactstream.order.frozen.schedule_v1 import encode_tail_counts, spread_splits
 from exactstream.order.schedule_base import Schedule
+from exactstream.order.settings import JobSettings
 from exactstream.order.shuffle import derive_key
 from exactstream.order.splits import create_split_table
-from exactstream.order.state import JobSettings, SourcePhase
+from exactstream.order.state import SourcePhase
 from exactstream.order.transitions import (
     PhaseTables,
     SourceSummaries,

@@ -11,8 +11,8 @@ from numpy.typing import NDArray
 from exactstream.order.packing.payloads import Payload
 from exactstream.order.packing.token_fields import IGNORED_LABEL, SequenceFields, build_fields
 from exactstream.order.packing.token_rows import BUFFER_INDEX, TokenArray, TokenRows
+from exactstream.order.settings import PackingSettings
 from exactstream.order.shuffle import IntArray, compute_offsets
-from exactstream.order.state import PackingSettings
 
 _NO_TOKEN_ID = IGNORED_LABEL  # A token with this ID would be no target either.
 

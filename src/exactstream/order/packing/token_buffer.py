@@ -28,8 +28,8 @@ from exactstream.order.packing.token_rows import (
 from exactstream.order.queues import DELIVERED_MASK, TOKEN_CHECKSUM, TOKEN_OFFSET, QueueTable
 from exactstream.order.ragged import expand_ranges
 from exactstream.order.row_ranges import RowRanges
+from exactstream.order.settings import PackingSettings
 from exactstream.order.shuffle import IntArray, compute_offsets
-from exactstream.order.state import PackingSettings
 from exactstream.order.withheld import WithheldRowTable
 
 # The further fields of a record, after the row's `TokenRows.spans`. `LENGTH` excludes withheld

@@ -11,7 +11,8 @@ from msgspec.structs import asdict, replace
 
 from exactstream.errors import DataError
 from exactstream.index import Index
-from exactstream.order.state import JobState, SourceSettings
+from exactstream.order.settings import SourceSettings
+from exactstream.order.state import JobState
 from exactstream.pipeline.settings import PipelineSettings
 
 

@@ -23,7 +23,8 @@ from exactstream.coordination.transport.network import NetworkThread, RestartReq
 from exactstream.errors import DataError, LaunchError, TooManyBadRowsError
 from exactstream.metrics import Stall
 from exactstream.order.events import PhaseChange, PlannerEvent, SequencerEvent
-from exactstream.order.state import JobSettings, JobState
+from exactstream.order.settings import JobSettings
+from exactstream.order.state import JobState
 from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.step_queue import ResumeBlocks
 from exactstream.runtime.activity_meter import ActivityMeter

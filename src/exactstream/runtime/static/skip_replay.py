@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from exactstream.checkpoint.skips.replay import ReplayTask
 from exactstream.coordination.messages import CursorReport, ReplayReport
 from exactstream.errors import DataError
+from exactstream.order.settings import JobSettings
 from exactstream.order.shuffle import IntArray
-from exactstream.order.state import JobSettings
 from exactstream.order.step_rows import describe_step, encode_fragments
 from exactstream.order.steps import StepBoundary
 from exactstream.pipeline.settings import PipelineSettings
