@@ -33,6 +33,7 @@ FAULT_ERROR_TYPES = {  # For the workers that the fault names.
     "roll_back_job": FINAL_ERROR_TYPES,
     "start_newer_launch": ("RunSupersededError",),
     "take_down_rows": ("RunSupersededError",),
+    "run_static_launch": ("CoordinationError",),  # A rank can notice the end of another.
     "kill_child_process": ("TransformError",),
 }
 

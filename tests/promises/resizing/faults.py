@@ -50,9 +50,15 @@ class Faults:
         """Inject `names`, each after some steps, and then random ones, often during a recovery."""
         trainer, generator, random_names = self.trainer, self.generator, []
         deadline, names = time.monotonic() + seconds, list(names)
-        has_servers = trainer.arguments.start.job.has_split_servers
+        has_servers = (job := trainer.arguments.start.job).has_split_servers
         all_names = self.fault_names + NETWORK_FAULT_NAMES * 2 * bool(trainer.nodes)
         all_names += SERVER_FAULT_NAMES * 2 * has_servers
+        # With live weights, it can give abandoned steps other rows than the reference has.
+        all_names += (
+            ("run_static_launch",)
+            * 2
+            * (job.has_changes or (has_servers and not job.has_live_weights))
+        )
         try:
             while not trainer.is_finished and (names or time.monotonic() < deadline):
                 trainer.add_workers(2 * has_servers - len(trainer.list_servers()), SplitServer)
@@ -209,6 +215,22 @@ class Faults:
 
     def start_newer_launch(self, _):
         self._replace_launch(self.trainer.list_workers(), [])
+
+    def run_static_launch(self, _):
+        """It is killed after some steps, and may have answered a weight change."""
+        trainer = self.trainer
+        trainer.is_paused = True
+        self._kill_workers(trainer.list_workers() + trainer.list_servers())
+        self._switch_launch()
+        if self.changes_weights:
+            trainer.add_record(records.RowsChanged([]))
+            self._start_weight_change()
+        trainer.run_static_launch(self.generator.randint(1, 3), self.generator.randint(3, 60))
+        self._kill_workers(trainer.list_workers())
+        self._switch_launch()
+        if self.changes_weights:
+            trainer.add_record(records.RowsChanged([]))
+        trainer.is_paused = False
 
     def start_without_model(self, _):
         """After a total loss, the trainer wrongly starts at step 0."""

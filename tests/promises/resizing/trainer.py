@@ -33,7 +33,7 @@ class Model(NamedTuple):
 class Worker:
     """One process. `silent_until` is set while a fault keeps it from answering the trainer."""
 
-    def __init__(self, trainer, arguments, node, variables=()):
+    def __init__(self, trainer, arguments, node, variables=(), **keywords):
         self.trainer, self.start, self.node = trainer, arguments.start, node
         self.number, self.model, self.silent_until = arguments.start.rank, None, 0.0
         self.is_alive, self.is_reserved = True, False
@@ -63,7 +63,7 @@ class Worker:
                 command, cwd=REPOSITORY_DIRECTORY, env=environment, **pipes
             )
         self._send_line(arguments)
-        self.open_call = self.start_call("open", supersede=trainer.supersedes)
+        self.open_call = self.start_call("open", supersede=trainer.supersedes, **keywords)
         threading.Thread(target=self._read_replies, daemon=True).start()
 
     @property
@@ -137,8 +137,8 @@ class Trainer:
         self.models = {None: Model()}
         self.call_ids, self._group_ids = itertools.count(), itertools.count()
         self.step_seconds, self.timeout_seconds, self.step_count = 0.04, 4.0, 0
-        self.next_model = self.next_deviation = None
-        self.needs_change = self.is_finished = self.supersedes = False
+        self.next_model = self.next_deviation = self._last_group_id = None
+        self.needs_change = self.is_finished = self.supersedes = self.is_paused = False
         self._changed = threading.Condition()
         self._recorder = static_records.Recorder(directory, "trainer")
 
@@ -172,7 +172,7 @@ class Trainer:
 
     def add_workers(self, count, worker_type=Worker):
         with self._changed:
-            for _ in range(count):
+            for _ in range(0 if self.is_paused else count):
                 start, replace = self.arguments.start, msgspec.structs.replace
                 indices = [worker.start.replica_index for worker in self.list_workers()]
                 index = min(range(start.replica_count), key=indices.count)
@@ -181,6 +181,24 @@ class Trainer:
                 arguments.default_options = self.generator.random() < 0.5
                 node = self.generator.choice(self.nodes) if self.nodes else None
                 self.workers.append(worker_type(self, arguments, node))
+
+    def run_static_launch(self, world_size, step_count):
+        """Continue the latest checkpoint without `elastic=True`, while `is_paused` is set."""
+        start, members, replace = self.arguments.start, [], msgspec.structs.replace
+        for rank, index in itertools.product(range(world_size), range(start.replica_count)):
+            arguments = replace(self.arguments, default_options=True)
+            arguments.start = replace(start, rank=len(self.workers), replica_index=index)
+            keywords = {"elastic": False, "rank": rank, "world_size": world_size}
+            with self._changed:
+                members.append(worker := Worker(self, arguments, None, **keywords))
+                worker.is_reserved = True
+                self.workers.append(worker)
+        self.wait_until(lambda: all(worker.is_open for worker in members), "static loaders")
+        stop_count = self.step_count + step_count
+        group_id, model = next(self._group_ids), self.select_model(members)
+        if self._join_group(group_id, members, model, None):
+            self._take_steps(group_id, members, model, lambda _: self.step_count >= stop_count)
+        assert all(worker.is_usable for worker in members), f"static group {group_id} has failed"
 
     def select_members(self, workers):
         """Return workers for all replicas of some ranks, in the order of `GroupFormed.workers`."""
@@ -205,6 +223,7 @@ class Trainer:
                 step_count, step_time = self.step_count, time.monotonic()
             if time.monotonic() > step_time + HANG_SECONDS:
                 raise HangError(f"{self.directory}: no group took a step for {HANG_SECONDS} s")
+            self.wait_until(lambda: not self.is_paused, "a static launch")
             if not self.select_members(self.list_workers()):
                 self.add_workers(2)
             self.wait_until(lambda: self._list_candidates() or not self.list_workers(), "a worker")
@@ -226,8 +245,9 @@ class Trainer:
     def train_group(self, members, model, should_end, deviation=None):
         """Release the reserved `members` once a call has failed, or `should_end(members)`."""
         try:
-            group_id, model = next(self._group_ids), model
-            if self._join_group(group_id, members, model, deviation):
+            with self._changed:
+                group_id = self._last_group_id = next(self._group_ids)
+            if not self.is_finished and self._join_group(group_id, members, model, deviation):
                 self._take_steps(group_id, members, model, should_end)
         finally:
             for worker in members:
@@ -305,5 +325,7 @@ class Trainer:
                     worker.start_call("save", group_id, count, model=model.key)
         calls = [w.start_call("save", group_id, count, model=model.key) for w in members]
         if self._collect_replies(members, calls) and should_end == self._has_change:
-            self.add_record(records.JobFinished(model.key))
-            self.is_finished = True
+            with self._changed:  # A newer, rival group could save earlier steps after the last.
+                if group_id == self._last_group_id:
+                    self.add_record(records.JobFinished(model.key))
+                    self.is_finished = True

@@ -28,7 +28,7 @@ class Worker:
     def __init__(self, arguments, output):
         self.arguments, self.output = arguments, output
         self.loader = self.batch = None
-        self.is_interruptible = False
+        self.is_interruptible = self.is_elastic = False
 
     def send_reply(self, request, error=None, **fields):
         error_type = error and type(error).__name__
@@ -58,13 +58,17 @@ class Worker:
     def handle_open(self, request):
         keywords = {"elastic": True, "rank": None, "world_size": None} | request.keywords
         self.loader = client.create_loader(self.arguments.start, self.arguments, **keywords)
+        self.is_elastic = keywords["elastic"]
         signal.signal(signal.SIGHUP, lambda *_: self.loader.announce_departure())
         resumed = self.loader.resumed_checkpoint
         return {"checkpoint": client.convert_result(resumed, records.SavedCheckpoint | None)}
 
     def handle_join(self, request):
         self.batch = None
-        self.loader.join_group(**request.keywords)
+        if self.is_elastic:
+            self.loader.join_group(**request.keywords)
+        else:
+            self.loader.__enter__()
         return {"run_number": self.loader.run_number}
 
     def handle_next(self, request):
