@@ -12,12 +12,7 @@ from exactstream.checkpoint.log import read_records
 from exactstream.checkpoint.records import CommitRecord, LogRecord, StartRecord
 from exactstream.checkpoint.skips.past_runs import find_status
 from exactstream.checkpoint.status import RunStatus
-from exactstream.checkpoint.timeline import (
-    SLOW_RANK_CAUSE,
-    Delay,
-    Interval,
-    merge_intervals,
-)
+from exactstream.checkpoint.timeline import SLOW_RANK_CAUSE, Delay, Interval, merge_intervals
 from exactstream.cli.arguments import add_storage_options, create_storage_options
 from exactstream.cli.bad_rows import BadRowSummary, format_path, summarize_bad_rows
 from exactstream.cli.checkpoint_location import format_time, open_location

@@ -10,13 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from exactstream.errors import DataError
-from exactstream.formats.base import (
-    Block,
-    FileRecord,
-    FileScan,
-    IntArray,
-    Payload,
-)
+from exactstream.formats.base import Block, FileRecord, FileScan, IntArray, Payload
 from exactstream.formats.row_table import DATA, ByteRowCodec, RowTable, create_object_array
 from exactstream.formats.sized_rows import SampleDecoder, check_columns, decode_offsets
 from exactstream.formats.token_options import MAX_TOKEN_ID, TokenFileOptions

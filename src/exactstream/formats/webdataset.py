@@ -33,11 +33,7 @@ from exactstream.formats.json_scan import LineStatistics, iterate_lines
 from exactstream.formats.jsonl_gzip import read_gzip_chunks
 from exactstream.formats.registry import find_format_by_extension, has_adjacent_file
 from exactstream.formats.row_table import ByteRowCodec
-from exactstream.formats.sized_rows import (
-    SampleDecoder,
-    check_row_size,
-    create_sample_block,
-)
+from exactstream.formats.sized_rows import SampleDecoder, check_row_size, create_sample_block
 from exactstream.formats.value_encoding import decode_value, encode_value
 
 _METADATA_NAME = re.compile(r"__[^/]*__($|/)")

@@ -12,12 +12,7 @@ import numpy as np
 
 from exactstream.order.layout_base import Layout
 from exactstream.order.ragged import expand_ranges
-from exactstream.order.shuffle import (
-    IntArray,
-    create_permutation,
-    derive_key,
-    derive_keys,
-)
+from exactstream.order.shuffle import IntArray, create_permutation, derive_key, derive_keys
 
 _LANE_ORDER_BITS = 10
 _MULTIPLIER_BITS = 6

@@ -17,11 +17,7 @@ from exactstream.pipeline.pipeline import Pipeline
 from exactstream.pipeline.records import encode_step
 from exactstream.pipeline.row_requests import transform_requested_rows
 from exactstream.pipeline.settings import OwnerWindow, PipelineSettings, create_owner_settings
-from exactstream.pipeline.step_queue import (
-    PipelineFailure,
-    PipelineStatus,
-    PrefetchedStep,
-)
+from exactstream.pipeline.step_queue import PipelineFailure, PipelineStatus, PrefetchedStep
 from exactstream.threads import DaemonThreadPool
 from exactstream.transform.executor import TransformPool
 

@@ -25,11 +25,7 @@ from exactstream.reading.block_cache import EXTRACTED, OPEN
 from exactstream.reading.limits import PrefetchLimits
 from exactstream.reading.memory import compute_stored_limit
 from exactstream.reading.read_planner import RowPlan
-from exactstream.reading.read_policy import (
-    FIRST_STEP_COUNT,
-    ReadDemand,
-    ReadPolicy,
-)
+from exactstream.reading.read_policy import FIRST_STEP_COUNT, ReadDemand, ReadPolicy
 from exactstream.reading.read_queue import ReadRequest
 from exactstream.reading.tasks import RowTask, take_task
 

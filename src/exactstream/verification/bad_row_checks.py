@@ -11,11 +11,7 @@ import numpy as np
 
 from exactstream.order.state import DROPPED_STAGE, BadRow
 from exactstream.verification.delivery_counter import DeliveryCounter
-from exactstream.verification.expected_rows import (
-    FAILED_STAGE_CODES,
-    UNREAD_ROW,
-    ExpectedRows,
-)
+from exactstream.verification.expected_rows import FAILED_STAGE_CODES, UNREAD_ROW, ExpectedRows
 from exactstream.verification.missing_rows import count_missing_units
 from exactstream.verification.parallel import BYTES_PER_VALUE, Workspace
 from exactstream.verification.report import Violation, ViolationKind, create_violations

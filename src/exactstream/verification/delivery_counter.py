@@ -7,11 +7,7 @@ from functools import partial
 import numpy as np
 
 from exactstream.verification.entry_buckets import divide_buckets
-from exactstream.verification.missing_rows import (
-    MISSING_ROWS,
-    select_rows,
-    take_first_rows,
-)
+from exactstream.verification.missing_rows import MISSING_ROWS, select_rows, take_first_rows
 from exactstream.verification.parallel import BYTES_PER_VALUE, Workspace
 from exactstream.verification.report import (
     EpochSummary,

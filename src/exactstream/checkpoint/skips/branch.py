@@ -6,10 +6,7 @@ from itertools import pairwise, takewhile, zip_longest
 from msgspec.structs import replace
 
 from exactstream.checkpoint.manifest import Manifest
-from exactstream.checkpoint.records import (
-    CheckpointEntry,
-    Skip,
-)
+from exactstream.checkpoint.records import CheckpointEntry, Skip
 from exactstream.checkpoint.retained import find_manifest
 from exactstream.checkpoint.skips.skipped_rows import (
     LoggedRun,

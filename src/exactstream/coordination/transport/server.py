@@ -22,10 +22,7 @@ from exactstream.coordination.transport.framing import (
     LocalConnection,
     SocketConnection,
 )
-from exactstream.coordination.transport.relay_process import (
-    RelayedConnection,
-    RelayProcess,
-)
+from exactstream.coordination.transport.relay_process import RelayedConnection, RelayProcess
 from exactstream.errors import CoordinationError
 from exactstream.options import TimeoutOptions
 from exactstream.threads import DaemonThreadPool

@@ -37,11 +37,7 @@ from exactstream.formats.columnar.rows import (
 )
 from exactstream.formats.columnar.snappy import decompress_elements
 from exactstream.formats.compressed import thread_state
-from exactstream.formats.row_table import (
-    ByteRowCodec,
-    OpenBlocks,
-    get_byte_row_codec,
-)
+from exactstream.formats.row_table import ByteRowCodec, OpenBlocks, get_byte_row_codec
 from exactstream.formats.sized_rows import check_columns
 from exactstream.formats.value_encoding import create_value_decoder, encode_value
 

@@ -9,12 +9,7 @@ from typing import cast
 
 from exactstream.formats.base import Extent
 from exactstream.index.building.listing import DataFile, create_deleted_file_error
-from exactstream.storage import (
-    ObjectChangedError,
-    ObjectVersion,
-    Store,
-    open_object,
-)
+from exactstream.storage import ObjectChangedError, ObjectVersion, Store, open_object
 
 _MAX_PRELOADED_FILE_BYTES = 1 << 20
 _PROGRESS_STEP_BYTES = 16 << 20

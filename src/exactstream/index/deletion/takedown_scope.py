@@ -16,10 +16,7 @@ from exactstream.index.building.scan import compute_key
 from exactstream.index.building.sidecars import find_sidecar_names, list_sidecars
 from exactstream.index.deletion.takedown_search import VersionSearch, convert_to_ranges
 from exactstream.index.deletion.tombstone_list import Tombstones, merge_tombstones
-from exactstream.index.file_table import (
-    IndexedFile,
-    read_file_table,
-)
+from exactstream.index.file_table import IndexedFile, read_file_table
 from exactstream.index.history.overlap import BuildFiles, FileMatcher
 from exactstream.index.index_log import Takedown, read_index_log
 from exactstream.index.reading.reader import Index

@@ -23,13 +23,7 @@ from exactstream.formats.base import (
 )
 from exactstream.formats.compressed import thread_state
 from exactstream.formats.registry import Decoders
-from exactstream.formats.row_table import (
-    CODEC,
-    ROW_ID,
-    ByteRowCodec,
-    OpenBlocks,
-    create_column,
-)
+from exactstream.formats.row_table import CODEC, ROW_ID, ByteRowCodec, OpenBlocks, create_column
 from exactstream.index.layout import (
     CopyLayout,
     describe_copy_object,
