@@ -182,9 +182,11 @@ def test_a_coordinator_raises_its_descriptor_limit_and_serves_many_links(create_
 
 def test_another_secret_gets_no_link_and_delays_no_other_address(create_worker, store):
     host, worker = create_worker(), create_worker()
-    stranger = create_worker(launch=Launch(open_launch(store).launch_id, "another secret"))
+    other_launch_worker = create_worker(
+        launch=Launch(open_launch(store).launch_id, "another secret")
+    )
     address = host.host_coordinator()
-    stranger.call(stranger.network.set_coordinators, {address})
+    other_launch_worker.call(other_launch_worker.network.set_coordinators, {address})
     with socket.create_server(("127.0.0.1", 0)) as silent_server:
         silent = CoordinatorAddress(("127.0.0.1",), silent_server.getsockname()[1], "silent")
         renamed = CoordinatorAddress(address.hosts, address.port, "another coordinator")
@@ -194,7 +196,7 @@ def test_another_secret_gets_no_link_and_delays_no_other_address(create_worker, 
         worker.connect(two_hosts, silent, renamed)
         wait_for(lambda: worker.request(Ping(BROADCAST)) == "1 links")
     assert list(worker.links) == [two_hosts]
-    assert stranger.links == {}
+    assert other_launch_worker.links == {}
 
 
 @pytest.mark.parametrize(

@@ -86,7 +86,7 @@ def test_unanswered_confirmation_goes_to_a_second_owner():
     assert len(harness.events) == 1
 
 
-def test_report_of_a_removed_owner_gets_no_verdict():
+def test_report_of_a_removed_owner_gets_no_reply():
     harness = Harness(10, 110)
     harness.validator.handle_event(10, REPORT)
     harness.validator.remove_owner(10)

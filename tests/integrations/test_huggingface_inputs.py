@@ -231,14 +231,14 @@ def test_flash_attention_gives_the_gradients_of_separate_documents(layout, flatt
     assert error < 0.05 < error_without_boundaries
 
 
-for_each_verdict = pytest.mark.parametrize(
+for_each_model = pytest.mark.parametrize(
     ("model_type", "is_refused"),
     [("llama", False), ("mixtral", False), ("bloom", True), ("mamba", True), ("minimax", True)],
 )
 
 
 @needs_gpu
-@for_each_verdict
+@for_each_model
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
 def test_boundary_check_allows_for_gpu_rounding(model_type, is_refused, dtype):
     model = create_model(model_type, "eager").to("cuda", dtype)
@@ -246,7 +246,7 @@ def test_boundary_check_allows_for_gpu_rounding(model_type, is_refused, dtype):
         check_document_boundaries(model, (2, 512), lambda inputs: BatchEncoding(inputs).to("cuda"))
 
 
-@for_each_verdict
+@for_each_model
 def test_trainer_refuses_a_model_that_ignores_boundaries(tmp_path, model_type, is_refused):
     index_location = create_corpus(tmp_path / "corpus", 100)
 

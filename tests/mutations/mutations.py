@@ -133,7 +133,7 @@ MUTATIONS = [
         "rows were lost or repeated",
     ),
     Mutation(
-        "skip_a_row_before_its_verdict",
+        "skip_a_row_before_its_confirmation",
         "pipeline/confirmation_gate.py",
         "if task.report_count or not blocked_indices",
         "if not blocked_indices",

@@ -88,7 +88,7 @@ def test_confirmed_failures_do_not_release_the_others_of_their_task(arguments):
     assert not list_checkpoints(arguments["checkpoint_location"])
 
 
-def test_a_row_is_delivered_if_it_succeeds_after_the_verdict(arguments, caplog):
+def test_a_row_is_delivered_if_it_succeeds_after_the_reply(arguments, caplog):
     accepted_elsewhere = threading.Event()
 
     def fail_until_verified(row):

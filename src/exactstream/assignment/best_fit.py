@@ -177,7 +177,7 @@ def _pack_with_token_limit(
                 break
         bins.append(index := keys.pop(position) % bin_count)
         residuals[index] = residual = residuals[index] - cost
-        free_tokens[index] = token_room = free_tokens[index] - token_count
-        limit = cost_limits[bisect_right(token_limits, token_room)]
+        free_tokens[index] = free_token_count = free_tokens[index] - token_count
+        limit = cost_limits[bisect_right(token_limits, free_token_count)]
         insort(keys, (residual if residual < limit else limit) * bin_count + index)
     return bins

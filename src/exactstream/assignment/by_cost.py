@@ -151,13 +151,15 @@ class _Search:
         problem, owners, world_size = self._problem, self._problem.owners, self._problem.world_size
         if _check_counts(np.bincount(owners, minlength=world_size), problem.has_equal_counts):
             most_tokens = sum_by_bin(owners, problem.token_counts, world_size).max()
-            has_room = most_tokens <= self._min_level_count * (problem.max_tokens or most_tokens)
-            if has_room or is_near(problem.compute_time(owners), self._bound):
-                self._consider_bins(split_ranks(problem, owners), needs_matching=False)
+            has_capacity = most_tokens <= self._min_level_count * (
+                problem.max_tokens or most_tokens
+            )
+            if has_capacity or is_near(problem.compute_time(owners), self._bound):
+                self._evaluate_bins(split_ranks(problem, owners), needs_matching=False)
 
     def _try_surplus(self) -> None:
         if self._items_per_bin >= _MANY_ITEMS_PER_BIN:
-            self._consider_ranks(reassign_surplus(self._problem), needs_matching=False)
+            self._evaluate_ranks(reassign_surplus(self._problem), needs_matching=False)
 
     def _try_fit(self) -> None:
         problem = self._problem
@@ -168,7 +170,7 @@ class _Search:
             if (bins := fit_items(problem, level_count, max_time)) is not None:
                 if bins.max() < _MAX_BINS_TO_SWAP_AFTER_FIT:
                     bins = improve_bins(problem, bins, self._bound)
-                self._consider_bins(bins, needs_matching=True)
+                self._evaluate_bins(bins, needs_matching=True)
             elif level_count > self._min_level_count:
                 return
             if not problem.max_tokens:
@@ -186,9 +188,9 @@ class _Search:
             options.append(assign_longest_first(problem._replace(has_equal_counts=True)))
         ranks = min(options, key=problem.compute_time)
         if not is_fitted or problem.compute_time(ranks) < self._score + self._score // 200:
-            self._consider_ranks(ranks, needs_matching=True)
+            self._evaluate_ranks(ranks, needs_matching=True)
 
-    def _consider_ranks(self, ranks: IntArray, *, needs_matching: bool) -> None:
+    def _evaluate_ranks(self, ranks: IntArray, *, needs_matching: bool) -> None:
         problem = self._problem
         if self._min_level_count == 1 or self._items_per_bin >= _MANY_ITEMS_PER_BIN:
             ranks = improve_bins(problem._replace(max_tokens=None), ranks, self._bound)
@@ -197,13 +199,13 @@ class _Search:
             bins, old_score = split_ranks(problem, ranks, level_count), self._score
             if (level_count := problem.count_levels(bins)) > 1:
                 bins = improve_bins(problem, fill_empty_bins(problem, bins), self._bound)
-            self._consider_bins(bins, needs_matching=needs_matching)
+            self._evaluate_bins(bins, needs_matching=needs_matching)
             level_count += 1 + level_count // 8
             best_score = min_time + self._charge_levels(level_count)
             if level_count == 2 or self._score == old_score or 100 * self._score < 102 * best_score:
                 return
 
-    def _consider_bins(self, bins: IntArray, *, needs_matching: bool) -> None:
+    def _evaluate_bins(self, bins: IntArray, *, needs_matching: bool) -> None:
         problem = self._problem
         bins = fill_empty_bins(problem, bins)
         score = problem.compute_time(bins) + self._charge_levels(problem.count_levels(bins))

@@ -99,9 +99,9 @@ def _spread_items(
             skipped.append(entry)
             if not heap or len(skipped) == _MAX_SCANNED_BIN_COUNT:
                 return None
-        load, level, token_room = entry
+        load, level, free_token_count = entry
         levels.append(level)
-        heappush(heap, (load + cost, level, token_room - token_count))
+        heappush(heap, (load + cost, level, free_token_count - token_count))
         for entry in skipped:
             heappush(heap, entry)
     return levels

@@ -174,7 +174,7 @@ def roll_back_to_checkpoint(
         checkpoint_id: As `list_checkpoints` returns it.
         skip_steps: Later runs deliver neither these steps nor, in that epoch, the rows that they
             had, whatever settings change. With unchanged settings, all other steps keep their rows.
-            The next run finds the rows by reading up to these steps before its first batch. The
+            The next run takes the rows from the step log, or else reads up to these steps. The
             skips belong to this checkpoint and its descendants. An empty range cancels those ahead
             of it, unless it was saved after a change that moved their rows. A warning names those.
         run_number: The `Loader.run_number` of the run whose rows `skip_steps` means. The default

@@ -26,10 +26,7 @@ LONG_ROW_DIRECTORY = "long-rows"
 ROOT_BUNDLE_DIRECTORY = "index-roots"
 FENCE_REQUEST_DIRECTORY = "fence-requests"
 WEIGHT_DIRECTORY = "weights"
-RUN_DIRECTORIES = (
-    STATUS_DIRECTORY,
-    SAVED_MODEL_DIRECTORY,
-)  # Their objects are named by run number.
+RUN_DIRECTORIES = (STATUS_DIRECTORY, SAVED_MODEL_DIRECTORY)  # Names in them are run numbers.
 # Holds the number of some record. It saves a listing, and reveals a deleted end of the log.
 HINT_NAME = "log-hint"
 

@@ -142,8 +142,8 @@ class _BlockCutter:
             return None
         stored_window = window and self._compressor.compress(window)
         overhead_byte_count = self._overhead_byte_count + overlap_byte_count + len(stored_window)
-        is_affordable = overhead_byte_count <= _MAX_OVERHEAD_FRACTION * self._data_stop
-        if not is_affordable or not actual_text.startswith(text, skipped_byte_count):
+        is_within_budget = overhead_byte_count <= _MAX_OVERHEAD_FRACTION * self._data_stop
+        if not is_within_budget or not actual_text.startswith(text, skipped_byte_count):
             return None
         self._overhead_byte_count = overhead_byte_count
         extents = [create_extent(start.data_offset, data)]

@@ -22,8 +22,8 @@ from exactstream.integrations.trainers.fixed_microbatches import get_sample_leng
 from exactstream.integrations.trainers.trainer_state import has_fragments, run_in_first_process
 from exactstream.loader import Loader
 
-# The states of 503a2e6 lack this key. That release masked the target after each row's end, whatever
-# the flags, and the jobs that it started keep those targets.
+# States of checkpoint format 2 lack this key. Their jobs mask the target after each row's end,
+# whatever the flags.
 _MASKS_ROW_ENDS_KEY = "always_masks_row_ends"
 
 

@@ -42,9 +42,7 @@ class ChildPool(TransformPool):
         caller = _UNLOADED_CALLER if isinstance(transform, bytes) else transform
         super().__init__(caller, options, calls, returns_pickles=True)
         self._start_process = start_process
-        self._growth_lock = (
-            threading.Lock()
-        )  # Held while the pool grows, and after its last growth.
+        self._growth_lock = threading.Lock()  # Held during a growth, and after the last one.
         self._process_bytes = 0
         self._loading = self._threads.submit_task(partial(self._load_transform, transform))
 

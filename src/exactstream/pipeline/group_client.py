@@ -1,16 +1,14 @@
 """The trainer's end of a `PipelineGroup`, wherever that runs."""
 
-from collections.abc import Callable, Mapping, Sequence
-from dataclasses import replace
+from collections.abc import Callable, Sequence
 from typing import Any, Protocol
 
 from exactstream.errors import TransformError
-from exactstream.index import Index
 from exactstream.ipc.child_process import ChildHandle
 from exactstream.order.state import JobState
 from exactstream.pipeline.client import ProcessClient
 from exactstream.pipeline.handle import PipelineHandle
-from exactstream.pipeline.settings import PipelineSettings
+from exactstream.pipeline.settings import PipelineSettings, SettingsSnapshot
 from exactstream.pipeline.step_queue import PipelineStatus
 from exactstream.storage import StorageOptions
 from exactstream.transform.call_monitor import CallMonitor
@@ -70,10 +68,8 @@ class ProcessGroupClient(ProcessClient):
         handle.link.start_receiving(self, self._handle_link_error)
 
     def set_sources(self, settings: PipelineSettings, state: JobState) -> None:
-        indexes: Mapping[str, Index] = settings.indexes
-        snapshots = {name: index.create_snapshot() for name, index in indexes.items()}
-        arguments = (replace(settings, indexes={}), snapshots, self._storage_options, state)
-        self._handle.link.send_message("set_group_sources", *arguments)
+        snapshot = SettingsSnapshot.from_settings(settings, self._storage_options)
+        self._handle.link.send_message("set_group_sources", snapshot, state)
 
     def call_group(self, method_name: str, *arguments: object) -> None:
         self._handle.link.send_message("call_group", method_name, *arguments)

@@ -27,7 +27,7 @@ from exactstream.pipeline.group_client import (
 )
 from exactstream.pipeline.handle import PipelineHandle, start_pipeline_process
 from exactstream.pipeline.replicas import share_pipeline_process
-from exactstream.pipeline.settings import PipelineSettings
+from exactstream.pipeline.settings import PipelineSettings, SettingsSnapshot
 from exactstream.pipeline.step_queue import BatchStage, ResumeBlocks, StepQueue
 from exactstream.pipeline.trainer_pool import TrainerPool
 from exactstream.transform.call_monitor import CallMonitor, CallTable
@@ -244,9 +244,8 @@ class PipelineLauncher:
 
     def _start_in_child(self, settings: PipelineSettings, state: JobState) -> PipelineHandle:
         handle = self._take_process()
-        snapshots = {name: index.create_snapshot() for name, index in settings.indexes.items()}
-        arguments = (replace(settings, indexes={}), snapshots, self._options.storage, state)
-        handle.link.send_message("start_pipeline", *arguments)
+        snapshot = SettingsSnapshot.from_settings(settings, self._options.storage)
+        handle.link.send_message("start_pipeline", snapshot, state)
         return handle
 
     def _close_unused_process(self) -> None:

@@ -20,7 +20,7 @@ from typing import Any
 
 from exactstream.errors import TransformError
 from exactstream.formats.images import pillow_setup_hooks
-from exactstream.index.reading.reader import Index, IndexSnapshot
+from exactstream.index.reading.reader import Index
 from exactstream.ipc.rpc import Link, LinkClosedError, copy_error, forward_log_records
 from exactstream.ipc.shared_memory import RecordWriter, SharedMemory
 from exactstream.options import TransformOptions
@@ -37,10 +37,9 @@ from exactstream.pipeline.child_pool import ChildPool
 from exactstream.pipeline.group import PipelineGroup
 from exactstream.pipeline.pipeline import Pipeline
 from exactstream.pipeline.records import encode_end, encode_step
-from exactstream.pipeline.settings import PipelineSettings
+from exactstream.pipeline.settings import PipelineSettings, SettingsSnapshot
 from exactstream.pipeline.step_queue import PipelineStatus, PrefetchedStep, ResumeBlocks
 from exactstream.reading.statistics import StatisticsCache
-from exactstream.storage import StorageOptions
 from exactstream.storage.locations import import_store_client
 from exactstream.threads import DaemonThreadPool
 from exactstream.transform.call_monitor import CallTable
@@ -166,15 +165,9 @@ class _PipelineServer:
         self._pool = ChildPool(transform, options, calls, start_process if can_grow else None)
         pillow_setup_hooks.insert(0, self._pool.load_pillow_settings)
 
-    def start_pipeline(
-        self,
-        settings: PipelineSettings,
-        snapshots: Mapping[str, IndexSnapshot],
-        storage_options: StorageOptions | None,
-        state: JobState,
-    ) -> None:
+    def start_pipeline(self, snapshot: SettingsSnapshot, state: JobState) -> None:
         try:
-            settings = self._open_indexes(settings, snapshots, storage_options)
+            settings = self._open_indexes(snapshot)
             self._pipeline = Pipeline(settings, state, self._pool, self._send_event)
             self._pipeline.start(self)
         except Exception as error:
@@ -189,16 +182,10 @@ class _PipelineServer:
             encodes_steps=True,
         )
 
-    def set_group_sources(
-        self,
-        settings: PipelineSettings,
-        snapshots: Mapping[str, IndexSnapshot],
-        storage_options: StorageOptions | None,
-        state: JobState,
-    ) -> None:
+    def set_group_sources(self, snapshot: SettingsSnapshot, state: JobState) -> None:
         assert self._group
         try:
-            self._group.set_sources(self._open_indexes(settings, snapshots, storage_options), state)
+            self._group.set_sources(self._open_indexes(snapshot), state)
         except Exception as error:
             self._trainers[0].link.send_message("fail_run", copy_error(error))
 
@@ -298,12 +285,8 @@ class _PipelineServer:
         for link in self._list_links():  # The processes of a machine share `time.monotonic`.
             link.send_message("report_read_timeout", error, start_time)
 
-    def _open_indexes(
-        self,
-        settings: PipelineSettings,
-        snapshots: Mapping[str, IndexSnapshot],
-        storage_options: StorageOptions | None,
-    ) -> PipelineSettings:
+    def _open_indexes(self, snapshot: SettingsSnapshot) -> PipelineSettings:
+        settings, snapshots, storage_options = snapshot
         self._indexes = {name: s.open_index(storage_options) for name, s in snapshots.items()}
         return replace(settings, indexes=self._indexes)
 

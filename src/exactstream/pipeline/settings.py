@@ -3,15 +3,17 @@
 import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 from msgspec import structs
 
 from exactstream.index import Index
+from exactstream.index.reading.reader import IndexSnapshot
 from exactstream.options import PrefetchOptions
 from exactstream.order.batch_sizes import apply_targets
 from exactstream.order.ownership import get_owned_splits
 from exactstream.order.settings import JobSettings
+from exactstream.storage import StorageOptions
 
 
 @dataclass(frozen=True)
@@ -45,6 +47,19 @@ class PipelineSettings:
     def estimate_pipeline_count(self, split_count: int) -> int:
         """Return how many pipelines of this size the job has."""
         return split_count // len(self.split_ids) if self.split_ids else self.world_size
+
+
+class SettingsSnapshot(NamedTuple):
+    """`PipelineSettings` for another process, which opens the indexes again."""
+
+    settings: PipelineSettings  # Without `indexes`.
+    indexes: Mapping[str, IndexSnapshot]
+    storage_options: StorageOptions | None
+
+    @classmethod
+    def from_settings(cls, settings: PipelineSettings, options: StorageOptions | None) -> Self:
+        snapshots = {name: index.create_snapshot() for name, index in settings.indexes.items()}
+        return cls(replace(settings, indexes={}), snapshots, options)
 
 
 class OwnerWindow(NamedTuple):

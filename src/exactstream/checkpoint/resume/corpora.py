@@ -179,7 +179,7 @@ def find_file_table(store: Store | None, fingerprint: str) -> bytes | None:
         return None
 
 
-def _do_subsets_overlap(first: SourceSettings, second: SourceSettings) -> bool:
+def _have_overlapping_subsets(first: SourceSettings, second: SourceSettings) -> bool:
     return max(first.subset[0], second.subset[0]) < min(first.subset[1], second.subset[1])
 
 
@@ -188,7 +188,7 @@ def _describe_overlap(
 ) -> str | None:
     """Return how `source` relates to the corpus of `other`, or None if they share no row."""
     if other.fingerprint == source.fingerprint:
-        return "is" if _do_subsets_overlap(source, other) else None
+        return "is" if _have_overlapping_subsets(source, other) else None
     path = files.find_shared_file(source, other, find_table) if files else None
     return f"has files such as {path!r} that match" if path else None
 

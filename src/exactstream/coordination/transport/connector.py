@@ -158,9 +158,9 @@ class Connector:
             # A machine that lost power never answers, so polling resumes during the attempt.
             connect_seconds = Backoff(self._worker_count).take_interval()
             self._admission_deadline = self._clock.get_time() + connect_seconds
-            self._connect_task = self._start_task(self._stay_connected(address))
+            self._connect_task = self._start_task(self._maintain_connection(address))
 
-    async def _stay_connected(self, address: Address) -> None:
+    async def _maintain_connection(self, address: Address) -> None:
         channel, hosts = self._session.channel, itertools.cycle(address.hosts)
         backoff, initial_admission_count = Backoff(self._worker_count), channel.admission_count
         while True:

@@ -158,7 +158,7 @@ class CoordinatorServer:
 
         def is_rank_0_unneeded() -> bool:
             open_members = list_open_members()
-            return members[0].is_released or not any(map(self._is_recently_heard, open_members))
+            return members[0].is_released or not any(map(self._is_recently_active, open_members))
 
         if absent := self._settings.describe_workers(membership.list_absent_workers()):
             logger.warning("The coordinator stops although %s did not join", absent)
@@ -177,7 +177,7 @@ class CoordinatorServer:
         coordinator.shut_down_run()
         await self._wait_until(lambda: not self.has_unfinished_workers(), 10 * _POLL_SECONDS)
 
-    def _is_recently_heard(self, member: Member) -> bool:
+    def _is_recently_active(self, member: Member) -> bool:
         """A worker that was cut off reconnects within two idle timeouts. A pause can be longer."""
         seconds = 2 * get_idle_timeout_seconds(self._timeouts)
         if not member.leave:
@@ -188,7 +188,7 @@ class CoordinatorServer:
         membership, now = self.coordinator.membership, self._clock.get_time()
         others = (member for member in membership.members.values() if member.worker)
         members = (member for member in others if membership.may_need_messages(member, now))
-        return list(filter(self._is_recently_heard, members))
+        return list(filter(self._is_recently_active, members))
 
     def _has_starting_workers(self) -> bool:
         """A worker that has missed this run's start or refusal would join rank 0's next run."""

@@ -268,11 +268,11 @@ class LogProducer:
         last_index, own = log.last_phase_index, planner.unlogged_phase
         has_phases = last_index > planner.progress.phase_index
         if has_phases:
-            is_overruled = own != log.get_phase(last_index)
+            is_overridden = own != log.get_phase(last_index)
         else:  # Only a phase for new weights can precede items of another coordinator.
             first_item = log.last_span.find_round_item(own.phase.first_round) if own else math.inf
-            is_overruled = first_item < log.head_item
-        if is_overruled:
+            is_overridden = first_item < log.head_item
+        if is_overridden:
             self._planner = self._create_planner()
         else:
             planner.handle_segment()

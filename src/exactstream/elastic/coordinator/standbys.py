@@ -46,7 +46,7 @@ class StandbySelector:
     def _choose_host(self, members: list[Worker], hosts: list[int]) -> int | None:
         host_names = {members[index].hello.host_name for index in hosts}
 
-        def rate_member(index: int) -> tuple[bool, int]:
+        def score_member(index: int) -> tuple[bool, int]:
             distance = min((abs(index - host) for host in hosts), default=0)
             return members[index].hello.host_name not in host_names, distance
 
@@ -56,4 +56,4 @@ class StandbySelector:
             if not (worker.hello.hosted or worker.hello.is_departing or worker.is_closing)
             and worker not in self._request_times
         )
-        return max(indices, key=rate_member, default=None)
+        return max(indices, key=score_member, default=None)

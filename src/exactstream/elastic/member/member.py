@@ -245,7 +245,7 @@ class MemberSession:
             self.pong = message if is_leader else self.pong
             self.is_wait_logged = message.is_wait_logged or self.pong.stall is not None
         elif is_leader:
-            self._obey_leader(message)
+            self._handle_leader_message(message)
 
     def add_found_coordinator(self, address: CoordinatorAddress, now: float) -> None:
         self._coordinators.add_found_address(address)
@@ -381,7 +381,7 @@ class MemberSession:
         elif membership and membership.start and membership.start.run_number == message.run_number:
             membership.end(error)
 
-    def _obey_leader(self, message: Message) -> None:
+    def _handle_leader_message(self, message: Message) -> None:
         if isinstance(message, OwnerCommand | Window | PhaseProgress):
             self._owners.handle_message(message)
         elif isinstance(message, RelayedRequest | RelayedReply):

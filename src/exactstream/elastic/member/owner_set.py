@@ -133,7 +133,7 @@ class _Ownership:
         except TransformError as error:
             failure = OwnerFailure(self._offered_item, ErrorDescription.from_error(error))
             return self.record_outputs([failure])
-        if self.follower.is_overruled and self.stop_item is None:  # A new pipeline replaces it.
+        if self.follower.is_overridden and self.stop_item is None:  # A new pipeline replaces it.
             return [OwnershipUpdate(0, 0)]
         return [summary] if summary else []
 

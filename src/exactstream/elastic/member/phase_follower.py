@@ -23,14 +23,14 @@ class PhaseFollower:
 
     Attributes:
         last_phase_index: That of the newest known phase, in the lineage.
-        is_overruled: Whether new weights start before a round that an earlier leader has confirmed.
+        is_overridden: Whether new weights precede a round that an earlier leader has confirmed.
         progress: The pipeline's last, with the lineage's phase index.
     """
 
     def __init__(self, grant: Grant, send_event: Callable[[PlannerEvent], None]) -> None:
         self.last_phase_index = self._phase_index = self._first_index = grant.phase_index
         self.progress: Progress | None = None
-        self.is_overruled = False
+        self.is_overridden = False
         self._live_weights = grant.state.phase.live_weights
         self._send_event = send_event
         self._split_ids = grant.split_ids
@@ -73,9 +73,9 @@ class PhaseFollower:
         while not self._running_request and (end := self._ends.get(self._phase_index)):
             phase = end.change.phase
             is_passed = phase.first_round < self._confirmed_round
-            self.is_overruled = is_passed and phase.live_weights != self._live_weights
-            if self.is_overruled or not (
-                self._reach_round(phase.first_round) and self._request_summaries(*end.requests)
+            self.is_overridden = is_passed and phase.live_weights != self._live_weights
+            if self.is_overridden or not (
+                self._advance_to_round(phase.first_round) and self._request_summaries(*end.requests)
             ):
                 return None
             self._live_weights = phase.live_weights
@@ -89,7 +89,7 @@ class PhaseFollower:
         request = self._awaited_request if answers_planner else None
         if not request:
             self._confirm_rounds(self._planner.confirmed_round)
-        elif self._reach_round(request.round_index) and self._request_summaries(request):
+        elif self._advance_to_round(request.round_index) and self._request_summaries(request):
             self._awaited_request = None
             return self._answers[request]
         return None
@@ -103,7 +103,7 @@ class PhaseFollower:
             self._confirmed_round = stop_round
             self._send_event(Confirmation(stop_round))
 
-    def _reach_round(self, round_index: int) -> bool:
+    def _advance_to_round(self, round_index: int) -> bool:
         """Confirm the phase's rounds before `round_index`. Return whether all of them are ready."""
         if round_index < self._confirmed_round:
             raise TransformError(NONDETERMINISM_MESSAGE)

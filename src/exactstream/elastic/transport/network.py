@@ -48,7 +48,7 @@ class _Connector:
         self._get_time = loop.clock.get_time
         self._create_link = lambda: LinkToCoordinator(secret, address.coordinator_id, writer, self)
         self._link: SocketLink | None = None  # The last one that `listener` has received.
-        self._tasks = [loop.start_task(self._stay_connected(host)) for host in address.hosts]
+        self._tasks = [loop.start_task(self._maintain_connection(host)) for host in address.hosts]
         self._is_closed = False
 
     def close(self) -> None:
@@ -74,7 +74,7 @@ class _Connector:
         if link is self._link:
             self._listener.remove_link(link, reason, self._get_time())
 
-    async def _stay_connected(self, host: str) -> None:
+    async def _maintain_connection(self, host: str) -> None:
         backoff, loop = Backoff(0), asyncio.get_running_loop()
         while True:
             start_time = self._get_time()

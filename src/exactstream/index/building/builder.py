@@ -136,7 +136,7 @@ class RankBuilder:
         )
         process_count = self.process_count or count_available_cores()
         arguments = self.rank, self.world_size, self.timeout_seconds, process_count
-        self._waiter = RankWaiter(self.plan, self.index_store, *arguments, self._run_orphans)
+        self._waiter = RankWaiter(self.plan, self.index_store, *arguments, self._run_orphaned_tasks)
         self._previous_files: PreviousFiles | None = None
         self._was_overtaken = False
         self._lookup_hash = 0
@@ -157,9 +157,8 @@ class RankBuilder:
         self._run_unless_published()
         if not distributed.is_root_current(store := self.index_store):
             self._wait_until(partial(distributed.is_root_current, store), [])
-        if (
-            self._was_overtaken and self._is_last
-        ):  # It has stored results after the leader's deletions.
+        # It has stored results after the leader's deletions.
+        if self._was_overtaken and self._is_last:
             self._delete_intermediate_objects()
 
     def _lead_build(self) -> None:
@@ -254,7 +253,7 @@ class RankBuilder:
             self._previous_files = previous
         return self._previous_files
 
-    def _run_orphans(self, tasks: list[Task]) -> None:
+    def _run_orphaned_tasks(self, tasks: list[Task]) -> None:
         """Run unfinished tasks of other ranks."""
         plan, first, store = self.plan, tasks[0], self.index_store
         if isinstance(first, ScanTask):

@@ -102,7 +102,7 @@ class Leases:
             and self._listing_time - progress_time <= self._timeout_seconds
         )
 
-    def iterate_orphans(
+    def iterate_orphaned_tasks(
         self, owners: Mapping[str, int | None], progress_time: float
     ) -> Iterator[tuple[str, Callable[[], bool]]]:
         """Yield each unit that no other rank works on, with a function that tries to claim it.

@@ -27,7 +27,7 @@ class PromotionError(Exception):
 
 
 class RankWaiter:
-    """`run_orphans` runs tasks of one phase. If ranks build whole groups, they are of one group.
+    """`run_orphaned_tasks` gets tasks of one phase, and of one group if ranks build whole groups.
 
     Attributes:
         is_leader: Whether this rank plans the phases and publishes. Several ranks may.
@@ -41,11 +41,11 @@ class RankWaiter:
         world_size: int,
         timeout_seconds: float,
         process_count: int,
-        run_orphans: Callable[[list[Task]], None],
+        run_orphaned_tasks: Callable[[list[Task]], None],
     ) -> None:
         self._plan, self._store, self._rank, self._world_size = plan, store, rank, world_size
         self._timeout_seconds, self._process_count = timeout_seconds, process_count
-        self._run_orphans = run_orphans
+        self._run_orphaned_tasks = run_orphaned_tasks
         self.leases = Leases(store, plan.key, rank, timeout_seconds)
         self.is_leader = rank == 0
         self._finished_names: set[str] = set()
@@ -63,7 +63,7 @@ class RankWaiter:
             self.leases.read_leases()
             if time.monotonic() - self._listing_time > self._timeout_seconds / 4:
                 self._list_finished_tasks()
-            if not self._take_orphans(units, is_done):
+            if not self._take_orphaned_tasks(units, is_done):
                 time.sleep(poll_seconds)
                 poll_seconds = min(poll_seconds * 1.1, _MAX_POLL_SECONDS, self._timeout_seconds / 8)
 
@@ -74,16 +74,18 @@ class RankWaiter:
             self._progress_time = self._listing_time
         self._finished_names = names
 
-    def _take_orphans(self, units: list[distributed.Unit], is_done: Callable[[], bool]) -> bool:
+    def _take_orphaned_tasks(
+        self, units: list[distributed.Unit], is_done: Callable[[], bool]
+    ) -> bool:
         """Return whether this rank has run any."""
         # The others look at units in other orders, which spares them conflicts.
         start = self._rank * len(units) // self._world_size
         units = units[start:] + units[:start]
-        if self._list_orphans(units):
+        if self._list_orphaned_tasks(units):
             self._list_finished_tasks()
             if is_done():  # Publishing deletes the results.
                 return True
-        orphans = self._list_orphans(units)
+        orphans = self._list_orphaned_tasks(units)
         is_group = bool(orphans) and orphans[0][0].is_group
         claimed = islice((u for u, claim in orphans if claim()), is_group or self._process_count)
         if tasks := [
@@ -94,13 +96,13 @@ class RankWaiter:
                 self._rank,
                 len(tasks),
             )
-            self._run_orphans(tasks)
+            self._run_orphaned_tasks(tasks)
             self._list_finished_tasks()
             return True
         # The leader is not stalled while it waits for tasks itself.
         is_needed = all(self._finished_names.issuperset(unit.task_names) for unit in units)
         progress_time = self._progress_time if is_needed else time.monotonic()
-        roles = self.leases.iterate_orphans(
+        roles = self.leases.iterate_orphaned_tasks(
             {} if self.is_leader else {_LEADERSHIP: 0}, progress_time
         )
         if any(claim() for _, claim in roles):
@@ -108,7 +110,7 @@ class RankWaiter:
             raise PromotionError
         return False
 
-    def _list_orphans(
+    def _list_orphaned_tasks(
         self, units: list[distributed.Unit]
     ) -> list[tuple[distributed.Unit, Callable[[], bool]]]:
         pending = {
@@ -117,5 +119,5 @@ class RankWaiter:
             if not self._finished_names.issuperset(unit.task_names)
         }
         owners = {name: unit.owner for name, unit in pending.items()}
-        orphans = self.leases.iterate_orphans(owners, self._progress_time)
+        orphans = self.leases.iterate_orphaned_tasks(owners, self._progress_time)
         return [(pending[name], claim) for name, claim in orphans]

@@ -83,8 +83,8 @@ def find_excluded_matches(
     is_delivered = select_delivered(new_ids, is_new_excluded)
     was_excluded, old_counts = (old_ids >= 0) & ~was_delivered, count_matches(was_delivered)
     # While the excluded rows stay, a new one is as well a copy of a row that is not excluded.
-    is_gone = (new_ids < 0) & ~np.isin(rows["file_id"], _list_converted_ids(matcher))
-    has_moved = count_matches(was_excluded & is_gone) > 0
+    is_removed = (new_ids < 0) & ~np.isin(rows["file_id"], _list_converted_ids(matcher))
+    has_moved = count_matches(was_excluded & is_removed) > 0
     has_moved &= old_counts <= MAX_DUPLICATE_COUNT
     is_match = (old_ids < 0) & (count_matches(was_excluded) > 0) & (has_moved | (old_counts == 0))
     is_restored = is_match & is_delivered & (count_matches(is_delivered) > old_counts)

@@ -293,7 +293,7 @@ class VersionSearch:
             return
         counts = Counter(key for build in builds for key in _collect_identities(build.files))
         latest = _collect_identities(self._builds[0].files)
-        is_named_gone = builds[0] is not self._builds[0]
+        is_named_missing = builds[0] is not self._builds[0]
         copied_ids = {file.file_id for manifest in self._manifests for file in manifest.files}
         named_counts = {part.file.file_id: part.file.row_count for part in named}
         versions = {(file.file_id, file.row_count) for build in builds for file in build.files}
@@ -304,7 +304,7 @@ class VersionSearch:
             if not (build_count := max(counts[key] for key in keys)):
                 return file.file_id not in copied_ids
             has_new_rows = build_count < len(builds) or version_counts[file.file_id] > 1
-            return latest.isdisjoint(keys) or (is_named_gone and has_new_rows)
+            return latest.isdisjoint(keys) or (is_named_missing and has_new_rows)
 
         for other in others:
             other_ids = other.map_row_counts().keys()

@@ -79,7 +79,7 @@ class TakedownTasks:
             if self._leases.is_listed(self._leases.get_name(unit, _FINISHED_NUMBER)):
                 self._finish_unit(unit)
                 return False
-            orphans = self._leases.iterate_orphans({unit: None}, self._progress_time)
+            orphans = self._leases.iterate_orphaned_tasks({unit: None}, self._progress_time)
             return any(claim() for _, claim in orphans)
 
     def _finish_unit(self, unit: str) -> None:

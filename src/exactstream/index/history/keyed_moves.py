@@ -96,7 +96,7 @@ class KeyedMoveSearch:
         is_ignored = is_target | flags[:, 0]
         min_values = np.minimum.reduceat(np.where(is_ignored, 1 << VALUE_BITS, values), starts)
         max_values = np.maximum.reduceat(np.where(is_ignored, -1, values), starts)
-        is_doubtful = np.logical_or.reduceat(flags[:, 1] & ~is_ignored, starts)
+        is_uncertain = np.logical_or.reduceat(flags[:, 1] & ~is_ignored, starts)
         files, indices, values = files[starts], indices[starts], values[starts]
         order = np.lexsort([indices, files])
         for part in np.split(order, find_run_starts(files[order])[1:]):
@@ -114,7 +114,7 @@ class KeyedMoveSearch:
             table.files[file_index] = replace(
                 file,
                 inherited_values=file.inherited_values + data,
-                may_be_edited=file.may_be_edited or bool(is_doubtful[part[~is_known]].any()),
+                may_be_edited=file.may_be_edited or bool(is_uncertain[part[~is_known]].any()),
             )
 
     def _check_duplicates(self, results: Iterable[Sequence[tuple[int, int]]]) -> None:

@@ -267,8 +267,8 @@ class LoaderDataModule(LightningDataModule):
     def _restore_other_checkpoint(self, error: WrongModelError) -> None:
         """Replace the file that Lightning has selected by its modification time, or raise."""
         trainer, request = self.trainer, self._request
-        is_forgotten = self._state and self._state["global_step"] and not trainer.global_step
-        if is_forgotten and request.is_explicit and request.path:  # By the learning rate finder.
+        is_reset = self._state and self._state["global_step"] and not trainer.global_step
+        if is_reset and request.is_explicit and request.path:  # By the learning rate finder.
             restore_checkpoint(trainer, request.path, request.weights_only)
             return
         find_file = partial(find_checkpoint_file, trainer, error.loadable_ids, error.model_path)

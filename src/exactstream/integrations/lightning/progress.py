@@ -22,7 +22,7 @@ def rewind_batch_progress(trainer: Trainer, state: SavedState) -> Position:
     has_declined_batch = progress.total.started < progress.total.processed
     if (applied_count := state.get("batch_count")) is not None:
         excess_count = progress.total.processed - applied_count
-    elif progress.is_last_batch:  # Up to 4c9f779, checkpoints lack the count.
+    elif progress.is_last_batch:  # Checkpoints before format 4 lack the count.
         excess_count = 0
     else:
         excess_count = progress.current.processed % trainer.accumulate_grad_batches

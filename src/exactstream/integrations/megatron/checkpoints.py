@@ -36,7 +36,7 @@ State = dict[str, Any]
 # Megatron would take an iteration's directory with an `mp_rank_00` for its legacy format.
 _STATE_DIRECTORY_NAME = "exactstream"
 _STATE_FILE_NAME = "train_dataloader_dprank000.pt"
-# Megatron stores its arguments with the model in every format. Up to 4c9f779, they lack this one.
+# Megatron stores its arguments with every model. Before checkpoint format 4, they lack this one.
 _STATE_ARGUMENT = "exactstream_state"
 _PROGRESS_LOG_NAME = "progress.txt"
 

@@ -99,6 +99,6 @@ def _infer_saved_model(store: Store, latest: CheckpointEntry) -> SavedModel | No
     )
     if is_fork or not is_state_dict_metadata(metadata):
         return SavedModel(latest.step, latest)
-    # Up to 4c9f779, a run marked no step before its first save, which may have been completed.
+    # Before format 4, a run marks no step before its first save, which may have been completed.
     saved_step = metadata.get(SAVED_MODEL_STEP_KEY)
     return None if saved_step == 0 else SavedModel(saved_step or 0)
