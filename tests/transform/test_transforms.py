@@ -160,6 +160,24 @@ def test_a_batched_transform_must_return_one_result_per_row(arguments):
         run_epoch(arguments, lambda rows: rows[1:], batch_size=1)
 
 
+def test_an_error_names_only_the_first_rows_of_a_large_batch(arguments):
+    with pytest.raises(TransformError, match=r"\) or one of \d+ more rows of that call$") as error:
+        run_epoch(arguments, lambda rows: rows[1:] if len(rows) > 16 else rows, batch_size=32)
+    assert str(error.value).count("row ID") == 16
+
+
+def test_rows_and_results_may_exceed_the_shared_buffer_of_a_process(tmp_path):
+    lengths = {3: 9 << 20, 20: 3 << 20}  # The second row fits, but its result does not.
+    index_location = create_corpus(
+        tmp_path, 40, [4], create_row=lambda i: {"text": chr(65 + i) * lengths.get(i, i)}
+    )
+    with Loader(
+        index_location, global_batch_size=8, transform=lambda row: [row["id"], 3 * row["text"]]
+    ) as loader:
+        results = sorted(row for batch in loader for row in batch.rows)
+    assert results == [[i, chr(65 + i) * 3 * lengths.get(i, i)] for i in range(40) if i != 4]
+
+
 def test_stop_iteration_in_collate_does_not_end_the_epoch(arguments):
     loader = Loader(**arguments, collate=lambda rows: next(iter(())))
     with loader, pytest.raises(TransformError, match="collate raised StopIteration"):

@@ -169,8 +169,22 @@ def _is_too_deep(line: bytes) -> bool:
     return bool(depths.max(initial=0) > MAX_NESTING_DEPTH)
 
 
+def decode_messages(messages: Iterable[bytes]) -> DecodedRows:
+    """Decode the results of `encode_lines`."""
+    return map_values(_decode_message, messages)
+
+
+class _MessageCodec(ByteRowCodec):
+    bytes_decoder = staticmethod(decode_messages)
+
+
+_MESSAGE_CODEC = _MessageCodec(_decode_message)
+
+
 class JsonLinesDecoder:
     """Implements `BlockDecoder` and `RowCodec` for plain and compressed JSON Lines."""
+
+    bytes_decoder = staticmethod(decode_lines)  # With options, `_checked_codec` is the codec.
 
     def __init__(self, options: ReadOptions, extract_text: ExtractText | None = None) -> None:
         self._options = options
@@ -204,7 +218,7 @@ class JsonLinesDecoder:
         return encode_lines(lines, decode_lines(lines), self._options.columns)
 
     def get_copy_codec(self, file: FileRecord) -> ByteRowCodec:
-        return get_byte_row_codec(self._decode_copied_row if self._has_options else _decode_message)
+        return get_byte_row_codec(self._decode_copied_row) if self._has_options else _MESSAGE_CODEC
 
     def _decode_copied_row(self, data: Buffer) -> Row:
         return self._apply_options(_decode_message(data))

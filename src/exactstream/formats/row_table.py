@@ -21,6 +21,9 @@ ByteValues: TypeAlias = tuple[bytes, Any, int]
 DecodedRows: TypeAlias = tuple[list[Any], dict[int, Exception]]
 """Rows, and the errors of the bad ones by list index. A bad row is None."""
 
+BytesDecoder: TypeAlias = Callable[[Sequence[bytes]], DecodedRows]
+"""A module-level function that gives the same result in every process, also in a fork."""
+
 
 class RowCodec(Protocol):
     """Decodes the rows whose `CODEC` is this object. It is thread-safe."""
@@ -50,6 +53,14 @@ class RowTable(dict[str, NDArray[Any]]):
 
     def get_ranges(self, key: str = DATA) -> NDArray[np.uint32]:
         return self[f"{key} ranges"]
+
+    def count_bytes(self) -> int:
+        starts, stops = self.get_ranges().T
+        return int(stops.sum()) - int(starts.sum())
+
+    def list_bytes(self, rows: slice) -> list[bytes]:
+        buffers, (starts, stops) = self[DATA][rows].tolist(), self.get_ranges()[rows].T.tolist()
+        return [data[i:j] for data, i, j in zip(buffers, starts, stops, strict=True)]
 
     def iterate_bytes(self, key: str = DATA) -> Iterator[bytes]:
         """Copy a few values at a time, so that they are in the CPU cache when they are used."""
@@ -82,6 +93,11 @@ class RowTable(dict[str, NDArray[Any]]):
             groups.setdefault(codec, []).append(index)
         for codec, group in groups.items():
             yield codec, (indices := np.array(group)), self.take_rows(indices)
+
+    def get_bytes_decoder(self) -> BytesDecoder | None:
+        """Return the `bytes_decoder` of all rows' codecs, which decodes `list_bytes`."""
+        decoders = {getattr(codec, "bytes_decoder", None) for codec in set(self[CODEC].tolist())}
+        return decoders.pop() if len(decoders) == 1 else None
 
     def decode_rows(self) -> DecodedRows:
         groups = list(self.group_by_codec())

@@ -12,7 +12,7 @@ from bisect import bisect_left
 from collections import deque
 from collections.abc import Sequence
 from io import FileIO
-from typing import NamedTuple, Self
+from typing import Any, NamedTuple, Self
 
 import xxhash
 
@@ -70,6 +70,26 @@ class SharedMemory:
 
     def _map_file(self) -> None:
         self._view = memoryview(mmap.mmap(self.fileno(), 0))
+
+
+class MessageBuffer:
+    """Carries the byte strings of one message at a time, which saves three of a socket's copies."""
+
+    def __init__(self, memory: SharedMemory) -> None:
+        self._map = mmap.mmap(memory.fileno(), 0)
+
+    def write_values(self, values: list[bytes]) -> list[bytes] | list[int]:
+        """Return the argument of the peer's `read_values`: the lengths, if the values fit."""
+        if sum(map(len, values)) > len(self._map):
+            return values
+        self._map.seek(0)
+        return list(map(self._map.write, values))
+
+    def read_values(self, lengths: list[Any]) -> list[bytes]:
+        if not lengths or type(lengths[0]) is not int:
+            return lengths
+        self._map.seek(0)
+        return list(map(self._map.read, lengths))
 
 
 def _compute_checksum(record: memoryview, offset: int, record_number: int) -> int:

@@ -47,8 +47,8 @@ class LongRows:
         self._thread = DaemonThreadPool(1, "long-rows", shrinks=True)
         self._deletion_time = 0.0
 
-    def load_rows(self, task: RowTask, offsets: Any, rows: list[Any]) -> dict[int, TokenArray]:
-        """Return the saved tokens by index into `rows`, which are decoded from `task[offsets]`."""
+    def load_rows(self, task: RowTask, offsets: Any) -> dict[int, TokenArray]:
+        """Return the saved tokens of the task's rows at `offsets`, by offset."""
         buffer, checksums = (
             self._sequencer.buffer,
             self._sequencer.queues.cursors[:, TOKEN_CHECKSUM],
@@ -58,16 +58,18 @@ class LongRows:
             return {}
         first_offsets = (task.counts.cumsum() - task.counts)[is_resumed]
         loaded = {}
-        for index in np.flatnonzero(np.isin(offsets, [*first_offsets, *task.divided_offsets])):
-            if estimate_object_bytes(rows[index]) >= _MIN_ROW_BYTES:
-                offset, ranges = offsets.item(index), buffer.token_ranges.list_ranges()
+        offsets = offsets[np.isin(offsets, [*first_offsets, *task.divided_offsets])]
+        rows, _ = task.rows.take_rows(offsets).decode_rows()
+        for offset, row in zip(offsets.tolist(), rows, strict=True):
+            if estimate_object_bytes(row) >= _MIN_ROW_BYTES:
+                ranges = buffer.token_ranges.list_ranges()
                 read = partial(
                     long_rows.read_long_row,
                     row=self._get_row(task, offset),
                     checksums={*checksums.tolist(), *ranges[:, -1].tolist()},
                 )
                 if (tokens := self._use_store(read)) is not None:
-                    loaded[int(index)] = tokens
+                    loaded[offset] = tokens
         return loaded
 
     def add_results(self, task: RowTask, offsets: Any, values: Any, seconds: float) -> None:

@@ -12,7 +12,13 @@ import numpy as np
 
 from exactstream.errors import TransformError
 from exactstream.formats.images import has_decoded_images, load_images
-from exactstream.formats.row_table import CODEC, create_object_array, map_values
+from exactstream.formats.row_table import (
+    CODEC,
+    BytesDecoder,
+    RowTable,
+    create_object_array,
+    map_values,
+)
 from exactstream.formats.token_blocks import TokenLayout, locate_tokens, remove_separator
 from exactstream.order.buffers import SkippedRows
 from exactstream.order.events import FailureReply, PhaseChange, PlannerEvent, ValidationReport
@@ -40,6 +46,7 @@ from exactstream.transform.failures import Failure, FailureKind, describe_decode
 from exactstream.transform.pool_growth import GrowthTrigger
 
 _MAX_CALL_ROWS = 256
+_MAX_CALL_BYTES = 4 << 20  # Such a call fits a `MessageBuffer`. See journal/plain-callables.md.
 _CALLS_PER_EXECUTOR = 4  # More calls shorten the wait for the last one; fewer cost less to send.
 _NEARBY_ROW_COUNT = 64
 _SAMPLED_RESULT_COUNT = 4
@@ -51,7 +58,8 @@ _TOKEN_CHANGE = Failure(
 @dataclass(slots=True)
 class _StartedTask:
     task: RowTask
-    offsets: IntArray  # Of the rows that were decoded without an error.
+    offsets: IntArray  # Of the rows to transform, except for those of `decode_errors`.
+    decode_rows: BytesDecoder | None = None  # See `TransformTask`.
     decode_errors: dict[int, Exception] = field(default_factory=dict)
     seconds: float = 0.0
     call_seconds: list[float] = field(default_factory=list)  # Of those that the pool runs.
@@ -59,6 +67,11 @@ class _StartedTask:
     saved_tokens: dict[int, Any] = field(default_factory=dict)  # By offset. See `LongRows`.
     # For consecutive parts of `offsets`.
     results: list[TransformResult | Future[TransformResult]] = field(default_factory=list)
+
+    def add_decode_errors(self, offsets: IntArray, errors: dict[int, Exception]) -> None:
+        """The keys of `errors` are indices into `offsets`."""
+        self.decode_errors = {offsets.item(index): error for index, error in errors.items()}
+        self.offsets = self.offsets[~np.isin(self.offsets, list(self.decode_errors))]
 
     def count_running_calls(self) -> int:
         return sum(isinstance(result, Future) and not result.done() for result in self.results)
@@ -204,20 +217,25 @@ class RowProcessor:
             pool.wait_until_loaded()  # A factory can change how images are decoded.
             pool.record_demand(self._growth_trigger, self._scheduler.count_spare_steps())
         start_time = time.monotonic()
-        started, rows = self._decode_rows(task)
-        if self.long_rows and (saved := self.long_rows.load_rows(task, started.offsets, rows)):
-            started.saved_tokens = {started.offsets.item(i): saved[i] for i in saved}
-            started.offsets = np.delete(started.offsets, list(saved))
-            rows = [row for index, row in enumerate(rows) if index not in saved]
-        if pool is None or not rows:
+        started = self._select_rows(task)
+        stored_rows = task.rows.take_rows(started.offsets)
+        started.decode_rows = stored_rows.get_bytes_decoder() if pool else None
+        rows = [] if started.decode_rows else self._decode_rows(started, stored_rows)
+        if pool is None or not (row_count := len(started.offsets)):
             started.results.append((rows, {}))
-        elif not pool.size:
-            started.results.append(pool.run_task(self._create_call(started, rows, started.offsets)))
         else:
-            size = min(len(rows) // (pool.size * _CALLS_PER_EXECUTOR), _MAX_CALL_ROWS)
-            size = max(size, pool.options.batch_size or 1)
-            for part in (slice(start, start + size) for start in range(0, len(rows), size)):
-                call = self._create_call(started, rows[part], started.offsets[part])
+            size = row_count // (pool.size * _CALLS_PER_EXECUTOR or 1)
+            size = min(size, _MAX_CALL_ROWS) if pool.size else size
+            if started.decode_rows:
+                size = min(size, _MAX_CALL_BYTES * row_count // stored_rows.count_bytes())
+            batch_size = pool.options.batch_size or 1
+            size = size if size == row_count else max(1, size // batch_size) * batch_size
+            for part in (slice(start, start + size) for start in range(0, row_count, size)):
+                part_rows = stored_rows.list_bytes(part) if started.decode_rows else rows[part]
+                call = self._create_call(started, part_rows, started.offsets[part])
+                if not pool.size:
+                    started.results.append(pool.run_task(call))
+                    continue
                 started.results.append(future := pool.submit_task(call, started.call_seconds))
                 if notify:
                     future.add_done_callback(notify)
@@ -260,8 +278,8 @@ class RowProcessor:
             f"resume. In source {source!r}, {describe_failure(bad_row, failure)}"
         )
 
-    def _decode_rows(self, task: RowTask) -> tuple[_StartedTask, list[Any]]:
-        """Return the rows that decode, except for excluded ones and repeats of a divided row."""
+    def _select_rows(self, task: RowTask) -> _StartedTask:
+        """Omit excluded rows, those with stored or saved tokens, and repeats of a divided row."""
         is_decoded, stored_tokens = np.ones(len(task.row_ids), bool), None
         is_decoded[task.excluded_offsets] = False
         if (is_stored := is_decoded & self._packs_stored_tokens[task.source_indices]).any():
@@ -276,17 +294,24 @@ class RowProcessor:
         if not self._settings.packing and len(offsets) > len(task.counts):
             offsets = (order := task.list_delivery_order())[is_decoded[order]]
         started = _StartedTask(task, offsets, stored_tokens=stored_tokens)
-        rows, errors = task.rows.take_rows(offsets).decode_rows()
+        if self.long_rows and (saved_tokens := self.long_rows.load_rows(task, offsets)):
+            started.saved_tokens = saved_tokens
+            started.offsets = offsets[~np.isin(offsets, list(saved_tokens))]
+        return started
+
+    def _decode_rows(self, started: _StartedTask, stored_rows: RowTable) -> list[Any]:
+        """Return the rows that decode, and remove the others from `started.offsets`."""
+        task, offsets = started.task, started.offsets
+        rows, errors = stored_rows.decode_rows()
         if self._checks_images and has_decoded_images():
             indices = np.flatnonzero(self._delivers_decoded_rows[task.source_indices[offsets]])
             _, image_errors = map_values(load_images, (rows[index] or {} for index in indices))
             errors |= {indices.item(index): error for index, error in image_errors.items()}
         if errors:
-            started.decode_errors = {offsets.item(index): error for index, error in errors.items()}
-            started.offsets = np.delete(offsets, list(errors))
+            started.add_decode_errors(offsets, errors)
             for index in sorted(errors, reverse=True):
                 del rows[index]
-        return started, rows
+        return rows
 
     def _create_call(
         self, started: _StartedTask, rows: list[Any], offsets: IntArray
@@ -310,6 +335,7 @@ class RowProcessor:
             source_runs=runs,
             unfiltered_sources=self._unfiltered_sources,
             checks_images=self._checks_images,
+            decode_rows=started.decode_rows,
         )
 
     def _describe_row(self, started: _StartedTask, offsets: IntArray, index: int) -> str:
@@ -326,7 +352,7 @@ class RowProcessor:
             failures |= {
                 started.offsets.item(len(results) + i): f for i, f in part_failures.items()
             }
-            results = results + part if results else part
+            results += part
         if self._pool and self._pool.size:
             started.seconds = max(started.seconds, sum(started.call_seconds) / self._pool.size)
         sample = [value for value in results if value is not None] if self._has_filters else results
@@ -334,12 +360,24 @@ class RowProcessor:
         row_bytes = sum(map(estimate_object_bytes, sample)) / max(1, len(sample))
         values = np.empty(len(task.row_ids), object)
         values.put(started.offsets, create_object_array(results))
+        if failures and started.decode_rows:
+            self._separate_decode_errors(started, failures)
         if self._has_filters:
             self._suggest_good_rows(started, failures)
         evaluated = _EvaluatedTask(started, values, row_bytes, failures)
         if failures or started.decode_errors:
             self._classify_failures(evaluated)
         return evaluated
+
+    def _separate_decode_errors(self, started: _StartedTask, failures: dict[int, Failure]) -> None:
+        """Decode the rows again that the pool may have failed to decode."""
+        if unknown := [i for i, failure in failures.items() if failure.kind is FailureKind.BATCH]:
+            offsets = np.array(unknown)
+            started.add_decode_errors(
+                offsets, started.task.rows.take_rows(offsets).decode_rows()[1]
+            )
+            for offset in started.decode_errors:
+                del failures[offset]
 
     def _create_result(self, evaluated: _EvaluatedTask) -> TaskResult:
         started, values, failures = evaluated.started, evaluated.values, evaluated.failures

@@ -19,7 +19,7 @@ from exactstream.ipc.shared_memory import SharedMemory
 from exactstream.options import TransformOptions
 from exactstream.reading.source_rows import describe_row
 from exactstream.threads import DaemonThreadPool
-from exactstream.transform.caller import LOADING_INDEX, RowKeys
+from exactstream.transform.caller import LOADING_INDEX, RowKeys, describe_call_rows
 from exactstream.transform.pool_growth import MAX_GROWN_SIZE
 
 _RECORD_BYTES = 1 << 20  # For 16 bytes per row of a task. Only written pages take memory.
@@ -177,7 +177,9 @@ class CallMonitor:
         start, keys = record.progress[_ROW_INDEX], record.read_keys()
         row_count = len(keys.row_ids) if keys else start + 1
         row_indices = range(start, min(start + (self._options.batch_size or 1), row_count))
-        return lambda: " or ".join(describe_task_row(self._indexes, keys, i) for i in row_indices)
+        return partial(
+            describe_call_rows, partial(describe_task_row, self._indexes, keys), row_indices
+        )
 
     def _report_timeout(self, describe_rows: Callable[[], str]) -> None:
         limit = f"timeout_seconds={self._options.timeout_seconds:g}"

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 
 from exactstream.errors import TransformError
 from exactstream.formats.images import has_decoded_images, load_images, pickle_rows
+from exactstream.formats.row_table import BytesDecoder
 from exactstream.transform.digests import compute_value_digest
 from exactstream.transform.factory import TransformFactory
 from exactstream.transform.failures import (
@@ -28,6 +29,7 @@ from exactstream.transform.results import (
 
 LOADING_INDEX = -1  # The row index in `progress` while the transform is unpickled or created.
 _MAX_TRACEBACK_COUNT = 256
+_MAX_DESCRIBED_ROW_COUNT = 16
 # The frames up to `transform_rows` in every thread and process. It decides which rows reach the
 # recursion limit, so a change would give stored jobs other bad rows.
 _STACK_DEPTH = 11
@@ -76,9 +78,19 @@ class TransformTask(NamedTuple):
     source_runs: SourceRuns = ()
     unfiltered_sources: Collection[str] = ()  # Their filters are not applied.
     checks_images: bool = True  # See `Phase.checks_images`.
+    decode_rows: BytesDecoder | None = None  # If `rows` are bytes. An error is a `BATCH` failure.
 
     def __reduce__(self) -> tuple[Any, ...]:
+        if self.decode_rows:
+            return TransformTask, tuple(self)
         return _load_task, (pickle_rows(tuple(self)),)
+
+
+def describe_call_rows(describe_row: Callable[[int], str], indices: range) -> str:
+    """Name the first rows of one call. A batched call can have thousands."""
+    text = " or ".join(map(describe_row, indices[:_MAX_DESCRIBED_ROW_COUNT]))
+    other_count = len(indices) - _MAX_DESCRIBED_ROW_COUNT
+    return f"{text} or one of {other_count} more rows of that call" if other_count > 0 else text
 
 
 def _load_task(data: bytes) -> TransformTask:
@@ -135,17 +147,23 @@ class TransformCaller:
         """Return a value per row, and the failures by index. `progress[0]` is the current index."""
         if sum(1 for _ in traceback.walk_stack(sys._getframe())) < _STACK_DEPTH:
             return self.transform_rows(task, progress)
-        rows = task.rows
+        rows, errors = task.decode_rows(task.rows) if task.decode_rows else (task.rows, {})
+        values, failures = [None] * len(rows), dict.fromkeys(errors, Failure(FailureKind.BATCH))
         call = _Call(
-            rows, task.contexts, task, progress, [None] * len(rows), {}, self._create_copier(task)
+            rows, task.contexts, task, progress, values, failures, self._create_copier(task)
         )
+
+        def select_indices(start: int, stop: int) -> Sequence[int]:
+            indices = range(start, stop)
+            return [index for index in indices if index not in errors] if errors else indices
+
         if not self.source_functions:
-            self._call_transform(self.function, call, range(len(rows)))
+            self._call_transform(self.function, call, select_indices(0, len(rows)))
             return call.values, call.failures
         start = 0
         for source_name, row_count in task.source_runs:
             predicate, function = self._get_functions(source_name)
-            indices: Sequence[int] = range(start, start := start + row_count)
+            indices = select_indices(start, start := start + row_count)
             has_filter = predicate is not None and source_name not in task.unfiltered_sources
             if predicate is not None and has_filter:
                 predicate = self._resolve_function(predicate, progress)

@@ -16,6 +16,7 @@ from exactstream.transform.caller import (
     TransformCaller,
     TransformResult,
     TransformTask,
+    describe_call_rows,
 )
 from exactstream.transform.pool_growth import GrowthTrigger
 from exactstream.transform.pool_process import TransformProcess
@@ -133,6 +134,6 @@ class TransformPool:
                     raise
                 call_size = 1 if task.is_unbatched else self.options.batch_size or 1
                 row_indices = range(record.progress[0], len(task.rows))[:call_size]
-                rows = " or ".join(map(task.describe_row, row_indices))
+                rows = describe_call_rows(task.describe_row, row_indices)
                 raise TransformError(f"{error}, at {rows}") from None
         return values if self._returns_pickles else list(map(load_result, values)), failures

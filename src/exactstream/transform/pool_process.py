@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
 from typing import Any
 
@@ -10,7 +10,7 @@ from exactstream.errors import TransformError, describe_error
 from exactstream.formats.images import import_pillow, pillow_setup_hooks
 from exactstream.ipc.child_process import ChildProcess
 from exactstream.ipc.rpc import Link, LinkClosedError
-from exactstream.ipc.shared_memory import SharedMemory
+from exactstream.ipc.shared_memory import MessageBuffer, SharedMemory
 from exactstream.transform.caller import TransformCaller, TransformResult, TransformTask
 from exactstream.transform.factory_pickle import load_factories
 from exactstream.transform.failures import FailureKind
@@ -20,6 +20,8 @@ from exactstream.transform.pillow_settings import (
     read_pillow_settings,
 )
 from exactstream.transform.results import PickledResult, split_pickles
+
+_BUFFER_BYTES = 8 << 20  # Twice a usual call of long rows. Only the used pages take memory.
 
 
 class TransformProcess:
@@ -40,16 +42,20 @@ class TransformProcess:
         self.cpu_nanoseconds = 0
         self._link = link
         self._describe_exit = describe_exit
+        with closing(SharedMemory.create(_BUFFER_BYTES)) as memory:
+            self._buffer = MessageBuffer(memory)
+            link.send_message("set_buffer", files=[memory])
 
     def set_progress(self, memory: SharedMemory, offset: int) -> None:
         """Have the process write the index of its current row to `memory` at `offset`."""
         self._link.send_message("set_progress", offset, files=[memory])
 
     def transform_rows(self, task: TransformTask) -> TransformResult:
-        picklable_task = task._replace(describe_row=str, row_keys=None)
-        reply = self._call("transform_rows", picklable_task)
+        rows = self._buffer.write_values(task.rows) if task.decode_rows else task.rows
+        task = task._replace(rows=rows, describe_row=str, row_keys=None)
+        reply = self._call("transform_rows", task)
         pickles, other_values, failures, self.cpu_nanoseconds = reply
-        values = list(map(PickledResult, pickles))
+        values = list(map(PickledResult, self._buffer.read_values(pickles)))
         for index, value in other_values.items():
             values[index] = value
         return values, failures
@@ -102,6 +108,10 @@ class TransformService:
         self._pickled_caller = pickled_caller
         pillow_setup_hooks.extend([self._try_factories, partial(apply_pillow_settings, settings)])
 
+    def set_buffer(self, descriptor: int) -> None:
+        with closing(SharedMemory(descriptor)) as memory:
+            self._buffer = MessageBuffer(memory)
+
     def set_progress(self, offset: int, descriptor: int) -> None:
         self._progress = SharedMemory(descriptor).get_view(offset, 8).cast("q")
 
@@ -115,17 +125,19 @@ class TransformService:
 
     def transform_rows(self, task: TransformTask) -> tuple[Any, ...]:
         """Raise with `progress[0]` at the responsible row."""
+        if task.decode_rows:
+            task = task._replace(rows=self._buffer.read_values(task.rows))
         values, failures = self._get_caller().transform_rows(task, self._progress)
         for index, failure in failures.items():
             if self._remedy and failure.traceback and failure.kind is not FailureKind.BAD_ROW:
                 failures[index] = failure._replace(traceback=f"{failure.traceback}\n{self._remedy}")
         # A list of bytes is far quicker to send, but lacks the digests of a probe.
-        parts = (
+        pickles, other_values = (
             ([b""] * len(values), dict(enumerate(values)))
             if task.is_unbatched
             else split_pickles(values)
         )
-        return *parts, failures, time.process_time_ns()
+        return self._buffer.write_values(pickles), other_values, failures, time.process_time_ns()
 
     def _get_caller(self) -> TransformCaller:
         if self._caller is None:
