@@ -1,6 +1,7 @@
 """Weights that change while a job runs. Each job must equal one with that schedule."""
 
 import json
+import shutil
 from contextlib import closing
 from itertools import chain, islice
 
@@ -11,13 +12,14 @@ from exactstream import (
     Loader,
     Source,
     fork_checkpoint,
+    iterate_bad_rows,
     list_checkpoints,
     roll_back_to_checkpoint,
     set_weights,
 )
 from exactstream.checkpoint.weight_requests import wait_for_step, write_weight_request
 from exactstream.cli import main
-from exactstream.errors import CheckpointError, ConfigurationError, CoordinationError
+from exactstream.errors import ConfigurationError, CoordinationError
 from exactstream.storage import open_store
 from tests.support.balanced_jobs import PACKING, tokenize_row
 from tests.support.elastic_jobs import ElasticJob, WorkerProcess
@@ -160,16 +162,34 @@ def test_change_after_a_resume_waits_for_the_end_of_the_log(create_arguments):
 
 
 @pytest.mark.parametrize("is_logged", [False, True])
-def test_skip_after_a_change_withholds_the_rows_of_its_steps(create_arguments, is_logged):
+@pytest.mark.parametrize("offset", [-3, -1, 2])
+def test_skip_near_a_change_keeps_the_rows_of_all_other_steps(
+    create_arguments, tmp_path, is_logged, offset
+):
     arguments = create_arguments()
-    step, steps = train_through_change(arguments, False)
+    step, _ = train_through_change(arguments, False)
+    location, skipped = arguments["checkpoint_location"], range(step + offset, step + offset + 2)
+    if not is_logged:
+        shutil.rmtree(location / "step-log")
+    checkpoint_id = list_checkpoints(location)[0].checkpoint_id
+    roll_back_to_checkpoint(location, checkpoint_id, skip_steps=skipped)
+    resumed = train(arguments, step + 2, saved_step=step + 2)
+    fork_checkpoint(location, list_checkpoints(location)[-1].checkpoint_id, tmp_path / "fork")
+    expected = read_scheduled_steps(create_arguments, step, step + 40)
+    expected = {number: expected[number] for number in range(2, step + 40) if number not in skipped}
+    for path in (location, tmp_path / "fork"):
+        assert resumed | train(create_arguments(checkpoint_location=path), step + 40) == expected
+
+
+@pytest.mark.parametrize("is_logged", [False, True])
+def test_skip_with_another_weight_argument_withholds_its_rows(create_arguments, is_logged):
+    step, steps = train_through_change(arguments := create_arguments(), False)
     location = arguments["checkpoint_location"]
     if not is_logged:
-        with closing(open_store(location)) as store:
-            store.delete_directory("step-log")
+        shutil.rmtree(location / "step-log")
     checkpoint_id = list_checkpoints(location)[0].checkpoint_id
     roll_back_to_checkpoint(location, checkpoint_id, skip_steps=range(step + 2, step + 4))
-    resumed = train(arguments, step + 400)
+    resumed = train(create_arguments(code={0: 1, 10**6: 2}), step + 400)
     delivered = [*steps[0], *steps[1], *chain(*resumed.values())]
     skipped = {*steps[step + 2], *steps[step + 3]}
     assert len({*delivered}) == len(delivered)
@@ -323,12 +343,124 @@ def test_change_before_the_load_of_a_later_position_applies(create_arguments):
     assert steps.items() <= read_scheduled_steps(create_arguments, step, 161).items()
 
 
-@pytest.mark.xfail(strict=True, raises=CheckpointError, reason="its log starts at the position")
-def test_position_of_a_run_that_loaded_one_before_a_change_can_be_loaded(create_arguments):
+@pytest.mark.parametrize("has_lineage", [False, True])
+def test_position_of_a_run_that_loaded_one_before_a_change_can_be_loaded(
+    create_arguments, tmp_path, has_lineage
+):
     position = save_and_take_position(arguments := create_arguments())
     with closing(open_store(arguments["checkpoint_location"])) as store:
         write_weight_request(store, NEW_WEIGHTS, 150)
-    for _ in range(2):
+    steps = {}
+    for stop_step in (120, 140, 160, 180):
         with Loader(**arguments) as loader:
-            loader.load_state_dict(position)
-            position = [next(loader) for _ in range(5)][-1].next_position
+            loader.load_state_dict(position if has_lineage else {"step": position["step"]})
+            batches = list(islice(loader, stop_step - position["step"]))
+            position = batches[-1].next_position
+            steps |= {batch.step: list_rows(batch) for batch in batches}
+            if stop_step == 180:
+                loader.save_checkpoint(after_batch=batches[-1]).result()
+    weights = {"web": {0: 3, 150: 1}, "code": {0: 1, 150: 3}}
+    expected = train(create_arguments(**weights, checkpoint_location=tmp_path / "other"), 180, 180)
+    assert steps == {step: expected[step] for step in range(101, 180)}
+    bad_rows, expected_bad_rows = (
+        sorted((row.source, row.epoch, row.row_id) for row in iterate_bad_rows(tmp_path / name))
+        for name in ("checkpoints", "other")
+    )
+    assert bad_rows == expected_bad_rows != []
+
+
+def abandon_branch(arguments, *changes):
+    """Save steps 1 and 101, and apply `changes` after a rollback to the first. Return both IDs."""
+    location = arguments["checkpoint_location"]
+    train(arguments, 1, saved_step=1)
+    train(arguments, 101, saved_step=101)
+    ids = [checkpoint.checkpoint_id for checkpoint in list_checkpoints(location)]
+    roll_back_to_checkpoint(location, ids[0])
+    for weights, step in changes:
+        with closing(open_store(location)) as store:
+            number = write_weight_request(store, weights, step)
+            train(arguments, 10)
+            assert wait_for_step(store, number, lambda: True) == step
+    return ids
+
+
+def count_code_rows(rows):
+    return sum(row[0] == "code" for row in rows)
+
+
+@pytest.mark.parametrize("elastic", [False, True])
+@pytest.mark.parametrize(
+    "changes",
+    [
+        [(NEW_WEIGHTS, 50)],
+        [({"web": 9}, 50), (NEW_WEIGHTS, 70)],
+        [(NEW_WEIGHTS, 70), ({"web": 9}, 50)],
+        [({"web": 9}, 50), (NEW_WEIGHTS, 50)],
+    ],
+)
+def test_return_to_an_abandoned_checkpoint_has_the_changes(create_arguments, changes, elastic):
+    ids = abandon_branch(arguments := create_arguments(), *changes)
+    roll_back_to_checkpoint(arguments["checkpoint_location"], ids[1])
+    results = []
+    for group_id in range(2):
+        with Loader(**arguments, elastic=elastic) as loader:
+            if elastic:
+                loader.join_group(group_id=group_id, rank=0, world_size=1, step=101)
+            results.append([list_rows(batch) for batch in islice(loader, 20)])
+    assert results[0] == results[1]
+    assert [count_code_rows(rows) for rows in results[0][5:]] == [12] * 15
+
+
+def test_load_of_an_abandoned_position_has_the_change(create_arguments):
+    position = save_and_take_position(arguments := create_arguments())
+    with closing(open_store(arguments["checkpoint_location"])) as store:
+        write_weight_request(store, NEW_WEIGHTS, 50)
+    train(arguments, 60)
+    with Loader(**arguments) as loader:
+        loader.load_state_dict(position)
+        assert count_code_rows(list_rows(list(islice(loader, 6))[-1])) == 12
+
+
+@pytest.mark.parametrize("is_logged", [False, True])
+def test_skip_after_a_late_change_needs_the_step_log(create_arguments, is_logged):
+    ids = abandon_branch(arguments := create_arguments(), (NEW_WEIGHTS, 50))
+    roll_back_to_checkpoint(location := arguments["checkpoint_location"], ids[1])
+    steps = train(arguments, 120, saved_step=120)
+    roll_back_to_checkpoint(location, ids[0], skip_steps=range(110, 112))
+    if is_logged:
+        assert {*steps[110], *steps[111]}.isdisjoint(chain(*train(arguments, 400).values()))
+    else:
+        shutil.rmtree(location / "step-log")
+        with pytest.raises(ConfigurationError, match="may have applied at another step"):
+            train(arguments, 3)
+
+
+def test_skip_withholds_rows_that_a_change_of_a_later_run_moves(create_arguments):
+    location = (arguments := create_arguments())["checkpoint_location"]
+    train(arguments, 1, saved_step=1)
+    steps = train(arguments, 70, saved_step=70)
+    first, last = list_checkpoints(location)
+    roll_back_to_checkpoint(location, first.checkpoint_id)
+    with closing(open_store(location)) as store:
+        write_weight_request(store, NEW_WEIGHTS, 20)
+    train(arguments, 25)
+    roll_back_to_checkpoint(
+        location, first.checkpoint_id, skip_steps=range(60, 62), run_number=last.run_number
+    )
+    resumed = train(arguments, 400)
+    assert {*steps[60], *steps[61]}.isdisjoint(chain(*resumed.values()))
+    assert [resumed[step] for step in range(1, 20)] == [steps[step] for step in range(1, 20)]
+
+
+def test_skip_needs_a_run_number_if_only_one_candidate_had_a_change(create_arguments):
+    location = (arguments := create_arguments())["checkpoint_location"]
+    train(arguments, 1, saved_step=1)
+    train(arguments, 70)
+    with closing(open_store(location)) as store:
+        write_weight_request(store, NEW_WEIGHTS, 20)
+    train(arguments, 25)
+    shutil.rmtree(location / "status")  # As after kills, how far each run got is unknown.
+    checkpoint_id = list_checkpoints(location)[0].checkpoint_id
+    with pytest.raises(ConfigurationError, match="run-number"):
+        roll_back_to_checkpoint(location, checkpoint_id, skip_steps=range(60, 62))
+    roll_back_to_checkpoint(location, checkpoint_id, skip_steps=range(10, 12))

@@ -47,6 +47,7 @@ from exactstream.checkpoint.skips.skipped_rows import SkipStore, list_saved_skip
 from exactstream.checkpoint.status import STATUS_SECONDS
 from exactstream.checkpoint.step_log.lineages import copy_lineage
 from exactstream.checkpoint.takedowns import copy_takedown_records
+from exactstream.checkpoint.weight_requests import copy_weight_requests
 from exactstream.errors import CheckpointError, ConfigurationError, StorageError
 from exactstream.storage import Location, MissingLocationError, StorageOptions, Store, open_store
 
@@ -296,6 +297,7 @@ def _copy_checkpoint(
         target.write_object(name, source.read_object(name))
     _copy_file_tables(source, fingerprints, target)
     copy_takedown_records(source, target)
+    copy_weight_requests(source, target, manifest.state.phase.live_weights.number)
     lineage_id = f"{number}-{writer_id[:16]}"
     has_log = copy_lineage(source, entry, target, lineage_id)
     summary = SegmentSummary().add_names([segment.name] if segment else [])

@@ -176,6 +176,15 @@ class GroupOrigin(Struct, frozen=True):
     ancestor: CheckpointEntry | None = None
 
 
+class RequestedStep(Struct, frozen=True, forbid_unknown_fields=True):
+    """A `Batch.next_position`, or only its step."""
+
+    step: int
+    lineage_id: str | None = None
+    item_number: int | None = None
+    run_number: int = 0  # The run that delivered the batch.
+
+
 class StartRecord(_Record, frozen=True, tag="start"):
     """A run took over the location. `time` is when its coordinator was launched.
 
@@ -187,6 +196,7 @@ class StartRecord(_Record, frozen=True, tag="start"):
     step_settings: StepSettings | None = None  # Format 2 has these instead.
     previous_writer_id: str | None = None  # That of the record before it, from format 4 on.
     group: GroupOrigin | None = None
+    position: RequestedStep | None = None  # If a static run starts after `latest`.
 
     @property
     def launch_time(self) -> float:

@@ -5,6 +5,8 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import cast
 
+from msgspec.structs import replace
+
 from exactstream.checkpoint.bad_rows import BadRowChunk
 from exactstream.checkpoint.checkpoint_writer import CheckpointRequest, CheckpointWriter
 from exactstream.checkpoint.encoding import encode_object
@@ -25,6 +27,7 @@ from exactstream.checkpoint.record_writer import create_location_error, create_s
 from exactstream.checkpoint.records import (
     CheckpointEntry,
     LogRecord,
+    RequestedStep,
     StartRecord,
     create_missing_state_error,
     is_state_dict_metadata,
@@ -32,7 +35,7 @@ from exactstream.checkpoint.records import (
 from exactstream.checkpoint.redaction import delete_row_caches
 from exactstream.checkpoint.resume.bad_row_check import SegmentSummary
 from exactstream.checkpoint.resume.corpora import CorpusFiles, write_file_tables
-from exactstream.checkpoint.resume.logged_resume import RequestedStep, advance_point
+from exactstream.checkpoint.resume.logged_resume import advance_point
 from exactstream.checkpoint.resume.reader import ResumeReader, read_checkpoint_objects
 from exactstream.checkpoint.resume.resumption import ResumePoint
 from exactstream.checkpoint.resume.rollback_guard import check_rollback_holds
@@ -203,6 +206,7 @@ class RunLog(LogUser):
         self._writer: CheckpointWriter | None = None
         self._uncommitted_chunks: list[BadRowChunk] = []
         self._predecessor: LogRecord | None = None
+        self._position: RequestedStep | None = None  # Of the last point, if it is no checkpoint.
         self._refused_log: RunLog | None = None  # The loader's first, while none has started.
 
     def set_predecessor(self, previous: "RunLog") -> None:
@@ -235,7 +239,7 @@ class RunLog(LogUser):
                 check_rollback_holds(self.store, self._last, point.entry)
             elif point.entry and self._reader.has_exclusions_for_replaced_build:
                 self._check_state_is_final(point.entry)
-            record = self._create_start_record(point.entry)
+            record = replace(self._create_start_record(point.entry), position=self._position)
             is_appended, started = run_requests(
                 self.store,
                 partial(self._append_start_record, record),
@@ -311,7 +315,12 @@ class RunLog(LogUser):
         if requested := self._run.requested_step:
             if start := self._reader.first_unused_start:  # Those runs have delivered no step.
                 last = read_record(self.store, start.number - 1) if start.number > 1 else None
+            saved, self._position = point, None
             point, self._uncommitted_chunks = advance_point(self.store, last, point, requested)
+            if point is not saved and (lineage := point.lineage):
+                self._position = replace(
+                    requested, lineage_id=lineage.lineage_id, item_number=lineage.item_number
+                )
         return point
 
     def _reopen_weight_requests(self, point: ResumePoint) -> ResumePoint:

@@ -4,14 +4,15 @@ import math
 import re
 import time
 from collections.abc import Callable, Iterable, Mapping
-from contextlib import closing
+from contextlib import closing, suppress
 from itertools import count, takewhile
 from typing import NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from exactstream.checkpoint.encoding import encode_object, read_object
-from exactstream.checkpoint.log import iterate_takeovers, require_last_record
+from exactstream.checkpoint.log import iterate_takeovers, read_record, require_last_record
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.names import WEIGHT_DIRECTORY
 from exactstream.checkpoint.records import StartRecord
@@ -64,22 +65,57 @@ def find_weight_request(store: Store, number: int) -> WeightRequest | None:
 
 
 def read_weight_requests(store: Store, last_number: int) -> list[WeightRequest]:
-    """Return the requests after `last_number`, preceded by that one unless a fork lacks it."""
+    """Return the requests after `last_number`, preceded by that one."""
     last = find_weight_request(store, last_number) if last_number else None
     later = (find_weight_request(store, number) for number in count(last_number + 1))
     return list(filter(None, [last, *takewhile(bool, later)]))
 
 
-def read_recorded_changes(
-    store: Store, last_number: int, run_number: float = math.inf
+def read_recorded_changes(store: Store, last_number: int) -> list[WeightChange]:
+    return select_recorded_changes(read_weight_requests(store, last_number), last_number, math.inf)
+
+
+def select_recorded_changes(
+    requests: list[WeightRequest], last_number: int, run_number: float
 ) -> list[WeightChange]:
     """Return those after `last_number` that the runs up to `run_number` have applied."""
     return [
         change
-        for change, answer in read_weight_requests(store, last_number)
+        for change, answer in requests
         if answer and not answer.refusal and answer.run_number <= run_number
         if change.number > last_number
     ]
+
+
+def may_have_late_change(store: Store, changes: list[WeightChange], run_number: int) -> bool:
+    """Return whether a run up to `run_number` may have applied a change after its recorded step.
+
+    Such a run starts beyond the answering run's first step, where a run without the change ended.
+    """
+    answers = filter(None, (_find_answer(store, change.number) for change in changes))
+    if not (numbers := {answer.run_number for answer in answers} - {0}):
+        return False
+    origins = {}  # By run, its first step and the run that has delivered the step before.
+    for start in iterate_takeovers(store, read_record(store, run_number), min(numbers) - 1):
+        if isinstance(start, StartRecord):
+            origin = start.position or start.resumed
+            origins[start.number] = (origin.step, origin.run_number) if origin else (0, 0)
+    return any(
+        delivering_number < number < later_number and step > origins[number][0]
+        for number in numbers & origins.keys()
+        for later_number, (step, delivering_number) in origins.items()
+    )
+
+
+def copy_weight_requests(source: Store, target: Store, last_number: int) -> None:
+    """Give a fork the changes of its checkpoint. Their answers precede all of its runs."""
+    for number in range(1, last_number + 1):
+        with suppress(FileNotFoundError):
+            name = _get_name(number, "request")
+            target.write_object(name, source.read_object(name))
+        if answer := _find_answer(source, number):
+            data = encode_object(replace(answer, run_number=0))
+            target.write_object(_get_name(number, "answer"), data)
 
 
 def write_weight_answer(store: Store, number: int, answer: WeightAnswer) -> None:
@@ -108,7 +144,7 @@ def write_weight_request(store: Store, weights: Mapping[str, float], step: int |
         check_source_names(start.settings, checked)
     matches = (_NAME.fullmatch(info.name) for info in store.list_objects(WEIGHT_DIRECTORY))
     last_number = max((int(match[1]) for match in matches if match), default=0)
-    if not last_number and last.latest:  # A fork continues the numbers of its original.
+    if not last_number and last.latest:  # An incomplete copy of the location can lack them.
         last_number = read_manifest(store, last.latest).state.phase.live_weights.number
     changes = (WeightChange(number, checked, step) for number in count(last_number + 1))
     return next(

@@ -13,8 +13,7 @@ from msgspec.structs import astuple
 from exactstream import errors
 from exactstream.assignment.settings import BalanceSettings
 from exactstream.checkpoint.bad_rows import BadRowChunk
-from exactstream.checkpoint.records import CheckpointEntry
-from exactstream.checkpoint.resume.logged_resume import RequestedStep
+from exactstream.checkpoint.records import CheckpointEntry, RequestedStep
 from exactstream.checkpoint.skips.replay import ReplayTask
 from exactstream.checkpoint.status import RunStatus
 from exactstream.exchange.messages import ExchangeEvent, ExchangeRequest

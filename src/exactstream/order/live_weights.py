@@ -121,13 +121,36 @@ def merge_live_weights(settings: JobSettings, live: LiveWeights) -> JobSettings:
     return replace(settings, sources=tuple(sources))
 
 
-def merge_recorded_changes(settings: JobSettings, changes: Iterable[WeightChange]) -> JobSettings:
-    """Return `settings` with the entries of those changes that were made under its arguments."""
+def list_entries(
+    settings: JobSettings, changes: Iterable[WeightChange]
+) -> tuple[tuple[str, int, float], ...]:
+    """Return those of the changes that were recorded under the arguments of `settings`."""
     keys = describe_weight_arguments(settings)
-    entries = tuple(
+    return tuple(
         (name, change.step or 0, weight)
         for change in changes
         for name, weight in change.weights.items()
         if change.argument_keys and change.argument_keys[name] == keys.get(name)
     )
+
+
+def merge_recorded_changes(
+    settings: JobSettings, changes: Iterable[WeightChange], live: LiveWeights | None = None
+) -> JobSettings:
+    """Return `settings` with the entries of `live`, and then those of `changes`."""
+    entries = (*(live.entries if live else ()), *list_entries(settings, changes))
     return merge_live_weights(settings, LiveWeights(entries=entries))
+
+
+def find_replaced_names(
+    settings: JobSettings, phase: Phase, later: list[WeightChange], step: int, last_step: int
+) -> set[str]:
+    """Return the sources whose weight from a change at `step` is replaced up to `last_step`.
+
+    `later` are the changes with higher numbers, which `phase` lacks.
+    """
+    later = [change for change in later if step <= (change.step or 0) <= last_step]
+    entries = [entry[:2] for entry in phase.live_weights.entries]
+    entries += ((s.name, start) for s in settings.sources for start, _ in s.weight_changes)
+    names = {name for name, start in entries if step < start <= last_step}
+    return names.union(name for name, _, _ in list_entries(settings, later))

@@ -199,7 +199,7 @@ class Planner:
         phase = schedule.create_next_phase(first_round * self.start.split_count)
         for change in changes:
             try:
-                phase = rules.add_weights(phase, change, queue.min_step)
+                phase = rules.add_weights(phase, change, queue)
             except ConfigurationError as error:
                 queue.reasons[change.number] = str(error)
                 entries = phase.live_weights.entries

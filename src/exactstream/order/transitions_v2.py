@@ -20,7 +20,9 @@ from exactstream.order.changes import (
 )
 from exactstream.order.live_weights import (
     WeightChange,
+    WeightQueue,
     add_entries,
+    find_replaced_names,
     merge_live_weights,
     select_weights,
 )
@@ -229,8 +231,10 @@ class RulesV2:
         empty_table: list[Ranges] = [()] * split_count
         return Transition(phase, dict.fromkeys(ended, empty_table) | tables, {})
 
-    def add_weights(self, phase: Phase, change: WeightChange, min_step: int) -> Phase:
+    def add_weights(self, phase: Phase, change: WeightChange, queue: WeightQueue) -> Phase:
         """Return `phase`, which has no item yet, with `change` at a step that starts later.
+
+        A recorded change whose step this branch of the job has passed applies at the first such.
 
         Raises:
             ConfigurationError: The change is invalid, or its step has started.
@@ -243,12 +247,17 @@ class RulesV2:
         # If later weights have applied early, an entry before theirs would have done so instead.
         settings = merge_live_weights(self._arguments, phase.live_weights)
         first_step = find_weight_step(settings, phase, next_step - 1) + 1
-        first_step = max(first_step, min_step * (change.argument_keys is None))
-        if (step := change.step or first_step) < first_step:
-            raise ConfigurationError(
-                f"step {step} is already planned; the first that can change is {first_step}"
-            )
+        first_step = max(first_step, queue.min_step * (change.argument_keys is None))
         weights = select_weights(self._arguments, change)
+        if (step := change.step or first_step) < first_step:
+            later = [other for other in queue.changes if other.number > change.number]
+            replaced = find_replaced_names(self._arguments, phase, later, step, first_step)
+            weights = {name: weight for name, weight in weights.items() if name not in replaced}
+            if change.argument_keys is None or not weights:
+                raise ConfigurationError(
+                    f"step {step} is already planned; the first that can change is {first_step}"
+                )
+            step = first_step
         live = add_entries(phase.live_weights, change.number, step, weights, next_step - 1)
         sources = merge_live_weights(self._arguments, live).sources
         check_weights([(source.weight, source.weight_changes) for source in sources], step)

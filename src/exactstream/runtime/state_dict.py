@@ -11,10 +11,10 @@ from exactstream.checkpoint.records import (
     SAVED_MODEL_STEP_KEY,
     STATE_DICT_METADATA,
     Checkpoint,
+    RequestedStep,
     create_missing_state_error,
     is_state_dict_metadata,
 )
-from exactstream.checkpoint.resume.logged_resume import RequestedStep
 from exactstream.checkpoint.run_log import NO_CHECKPOINT
 from exactstream.errors import CheckpointError, ConfigurationError, DataError
 from exactstream.runtime.resources import LoaderResources

@@ -4,6 +4,7 @@ import sys
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from itertools import product, starmap
+from typing import NamedTuple
 
 from exactstream.checkpoint.names import parse_record_number
 from exactstream.checkpoint.records import (
@@ -14,39 +15,53 @@ from exactstream.checkpoint.records import (
     StartRecord,
     find_fork_record,
 )
+from exactstream.checkpoint.weight_requests import WeightRequest
 from exactstream.errors import ConfigurationError, DataError
 from exactstream.testing.events import RunJoined
+from exactstream.verification.live_weights import add_live_weights
 from exactstream.verification.log_reader import WorkerLog
 from exactstream.verification.runs import LoggedRun, select_skip_origin
 
 
-def group_runs(logs: Iterable[WorkerLog], *commit_logs: Sequence[LogRecord]) -> list[LoggedRun]:
+class JobRecords(NamedTuple):
+    """What one checkpoint location has recorded."""
+
+    records: Sequence[LogRecord] = ()
+    weight_requests: Sequence[WeightRequest] = ()
+
+
+def group_runs(logs: Iterable[WorkerLog], *locations: JobRecords) -> list[LoggedRun]:
     """Return the runs in start order. A process that never joined a run belongs to none.
 
-    `commit_logs` are those of the job, of its original and so on, as far as they are known. A
+    `locations` are those of the job, of its original and so on, as far as they are known. A
     fork's runs follow those of its original.
     """
-    return _build_history([log for log in logs if log.get_events(RunJoined)], commit_logs)[0]
+    return _build_history([log for log in logs if log.get_events(RunJoined)], locations)[0]
 
 
 def _build_history(
-    logs: list[WorkerLog], commit_logs: Sequence[Sequence[LogRecord]]
+    logs: list[WorkerLog],
+    locations: Sequence[JobRecords],
+    inherited_requests: Sequence[WeightRequest] = (),
 ) -> tuple[list[LoggedRun], "_RunHistory"]:
-    records = commit_logs[0] if commit_logs else ()
+    records, requests = locations[0] if locations else ((), inherited_requests)
     history = _RunHistory(records)
     inherited_runs: list[LoggedRun] = []
     if fork := find_fork_record(records):
         # The original's later runs are no part of the fork's history.
         earlier_logs = [log for log in logs if _get_join(log).time < fork.time]
         inherited_runs, original = _build_history(
-            [log for log in earlier_logs if not history.has_run(log, fork)], commit_logs[1:]
+            [log for log in earlier_logs if not history.has_run(log, fork)],
+            locations[1:],
+            [r for r in requests if r.answer and not r.answer.run_number],
         )
-        history.add_original(fork, inherited_runs, original if commit_logs[1:] else None)
+        history.add_original(fork, inherited_runs, original if locations[1:] else None)
         logs = [log for log in logs if history.has_run(log, fork)]
-    elif commit_logs[1:]:
+    elif locations[1:]:
         raise ConfigurationError("an --original-location follows a location that holds no fork")
     groups: defaultdict[tuple[int, str], dict[int, WorkerLog]] = defaultdict(dict)
     for log in logs:
+        add_live_weights(log, requests)
         join = _get_join(log)
         group = groups[join.run_number, "" if join.run_number else str(join.run_id)]
         if group.setdefault(join.rank, log) is not log:

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from exactstream.checkpoint.history import iterate_bad_rows
 from exactstream.checkpoint.log import read_records
+from exactstream.checkpoint.weight_requests import read_weight_requests
 from exactstream.errors import ConfigurationError
 from exactstream.order.settings import WHOLE_SUBSET
 from exactstream.storage import Location, StorageOptions, open_store
@@ -25,7 +26,6 @@ from exactstream.verification.checkpoint_checks import (
 from exactstream.verification.delivery_counter import DeliveryCounter
 from exactstream.verification.expected_rows import DataFiles
 from exactstream.verification.lineage import Lineage, build_lineage
-from exactstream.verification.live_weights import add_live_weights
 from exactstream.verification.log_reader import read_logs
 from exactstream.verification.parallel import Workspace
 from exactstream.verification.replay_checks import (
@@ -42,7 +42,7 @@ from exactstream.verification.report import (
 )
 from exactstream.verification.row_checks import check_lineage
 from exactstream.verification.row_variants import RowVariants, add_build_rows, read_indexed_files
-from exactstream.verification.run_history import group_runs
+from exactstream.verification.run_history import JobRecords, group_runs
 from exactstream.verification.runs import LoggedRun
 from exactstream.verification.step_checks import check_run
 from exactstream.verification.timing import compute_timing
@@ -107,13 +107,11 @@ def _create_report(
     logs, stored = read_logs(log_directories, workspace), None
     if options.checkpoint_location is not None:
         stored = read_stored_checkpoints(options.checkpoint_location, options.storage_options)
-        for log in logs if stored.weight_requests else ():
-            add_live_weights(log, stored.weight_requests)
-    commit_logs = [stored.records if stored else []]
+    locations = [JobRecords(stored.records, stored.weight_requests) if stored else JobRecords()]
     for original in options.original_locations:
         with closing(open_store(original, options.storage_options)) as store:
-            commit_logs.append(read_records(store))
-    runs = group_runs(logs, *commit_logs)
+            locations.append(JobRecords(read_records(store), read_weight_requests(store, 0)))
+    runs = group_runs(logs, *locations)
     report = VerificationReport(runs=[summarize_run(run) for run in runs])
     if runs:
         expected_rows, bad_rows = _read_sources(runs, data, options, workspace), None

@@ -15,9 +15,10 @@ from exactstream.checkpoint.skips.skipped_rows import (
     SkipStore,
     describe_functions,
 )
-from exactstream.checkpoint.weight_requests import read_recorded_changes
+from exactstream.checkpoint.weight_requests import may_have_late_change
 from exactstream.order.changes import find_weight_step
 from exactstream.order.comparison import ALL_STEPS, have_same_rows
+from exactstream.order.live_weights import WeightChange
 from exactstream.order.state import Samples, get_next_step
 
 
@@ -61,6 +62,8 @@ class Branch:
 
     def has_same_order(self, other: "Branch", stop_step: int) -> bool:
         """Return whether both branches are certain to have the same rows before `stop_step`."""
+        if self._has_other_weights(other._read_weight_changes(), stop_step):
+            return False
         bounds = sorted({run.step for run in (*self.runs, *other.runs)} | {stop_step})
         pairs = zip(self.runs, other.runs, strict=False)
         common_count = len(list(takewhile(lambda pair: pair[0] == pair[1], pairs)))
@@ -95,6 +98,7 @@ class Branch:
             was_applied = is_inherited or skip.is_omitted(self._manifest.state)
         return was_applied or (
             _select_runs(self.runs, stop) == _select_runs(skip_runs, stop)
+            and not self._has_other_weights(definition.weight_changes, stop)
             and not self._has_other_functions(
                 _select_runs(skip_runs, stop), definition.samples, stop
             )
@@ -117,11 +121,30 @@ class Branch:
             tuple(self._iterate_samples(runs)),
             self._list_logged_runs(start, stop),
         )
-        if any(run.settings.is_mixture for run in runs):
-            number = self._manifest.state.phase.live_weights.number
-            changes = read_recorded_changes(self._skip_store.store, number, self.run_number)
-            definition = replace(definition, weight_changes=tuple(changes))
+        if changes := self._read_weight_changes():
+            is_late = may_have_late_change(self._skip_store.store, changes, self.run_number)
+            definition = replace(
+                definition, weight_changes=tuple(changes), has_late_weights=is_late
+            )
         return replace(definition, samples=samples, logged_runs=logged_runs)
+
+    def _read_weight_changes(self) -> list[WeightChange]:
+        if not any(run.settings.is_mixture for run in self.runs):
+            return []
+        number = self._manifest.state.phase.live_weights.number
+        return self._skip_store.read_weight_changes(number, self.run_number)
+
+    def _has_other_weights(self, changes: Iterable[WeightChange], stop_step: int) -> bool:
+        """Return whether a live change that only one side has can precede `stop_step`."""
+        has_schedule_steps = any(run.settings.is_elastic for run in self.runs)
+        own, other = (
+            {(c.number, c.step or 0) for c in x} for x in (self._read_weight_changes(), changes)
+        )
+        first_number = self._manifest.state.phase.live_weights.number + 1
+        return any(
+            number >= first_number and (has_schedule_steps or step < stop_step)
+            for number, step in own ^ other
+        )
 
     def _list_logged_runs(self, start: int, stop: int) -> tuple[LoggedRun, ...]:
         logged_runs = []

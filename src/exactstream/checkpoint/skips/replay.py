@@ -29,13 +29,16 @@ from exactstream.order.state import JobState, get_job_epoch
 from exactstream.order.step_rows import decode_fragments, encode_fragments, list_positions
 
 RESTORE_REMEDY = "Restore the transform, the filter, and their libraries and settings"
+_CANCEL_REMEDY = (
+    "run `exactstream rollback --cancel-skips`, start once, and skip a wider range of steps with "
+    "that run's --run-number"
+)
 
 
 def create_replay_error(cause: str) -> TransformError:
     return TransformError(
         f"the replay cannot find the rows of skip_steps: {cause}. {RESTORE_REMEDY} for one start. "
-        "Or run `exactstream rollback --cancel-skips`, start once, and skip a wider range of steps "
-        "with that run's --run-number"
+        f"Or {_CANCEL_REMEDY}"
     )
 
 
@@ -95,6 +98,12 @@ class SkipResolver:
         """
         if self._verification_task:
             return self._start_state, self._verification_task
+        if self._definition.has_late_weights:
+            raise ConfigurationError(
+                f"the step log lacks skip_steps {self._skip.start}:{self._skip.stop}, and no "
+                "replay can find their rows: after a return to an abandoned checkpoint or "
+                f"position, a weight change may have applied at another step; {_CANCEL_REMEDY}"
+            )
         (run, *later_runs), start, stop = self._runs, self._definition.start, self._definition.stop
         state = self._skip_store.resume_state(run, self._saved_settings, self._state)
         run_index = len(self._definition.runs) - len(self._runs)

@@ -46,7 +46,9 @@ class RunOrderReader:
                     run, record.step_settings, stop_step
                 )
                 settings = set_exclusion_keys(settings, exclusions)
-            skips = list_withheld_skips(select_skips(self._skip_store, resumed, settings))
+            skips = list_withheld_skips(
+                select_skips(self._skip_store, resumed, settings, record.number)
+            )
             return RunOrder(resumed.step, settings, exclusions, skips)
         if not isinstance(record, StartRecord) and record.latest and record.latest.skip_settings:
             # A fork of format 2 with a pending skip only describes the run that had those steps.

@@ -5,39 +5,46 @@ other steps keep their rows. Any other run omits the steps' numbers, and withhol
 from the first step at which its order differs.
 
 A job that has had an elastic batch size always withholds the rows at once. Otherwise its order
-would depend on whether a run has the world size of the skip's definition. So does a job with live
-weights, which the settings do not describe.
+would depend on whether a run has the world size of the skip's definition.
 """
 
+import math
 import sys
 from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
 from exactstream.checkpoint.records import CheckpointEntry, Skip
-from exactstream.checkpoint.skips.skipped_rows import SkipStore, list_withheld_skips
+from exactstream.checkpoint.skips.skipped_rows import SkipDefinition, SkipStore, list_withheld_skips
 from exactstream.order.comparison import (
     can_apply_weights_early,
     find_differing_step,
     find_step_after_round,
 )
+from exactstream.order.live_weights import describe_weight_arguments, merge_recorded_changes
 from exactstream.order.settings import JobSettings
 from exactstream.order.state import OmittedSteps
 
 
 def select_skips(
-    skip_store: SkipStore, entry: CheckpointEntry, settings: JobSettings
+    skip_store: SkipStore,
+    entry: CheckpointEntry,
+    settings: JobSettings,
+    run_number: float = math.inf,
 ) -> tuple[Skip, ...]:
     """Return the skips of a run that resumes `entry` with `settings`.
 
     A skip gets a `withheld_step` if that run's order would have other rows in its steps.
+    An earlier run needs its `run_number`, since it lacked the later changes of weights.
     """
     skips = [s for s in entry.skips if s.is_withheld or s.stop > entry.step]
     pending_indices = [index for index, skip in enumerate(skips) if not skip.is_withheld]
     while True:  # Withholding the rows of one skip changes the order for all others.
         for index in pending_indices:
             skip = skips[index]
-            step = _find_withheld_step(skip_store, skip, list_withheld_skips(skips), settings)
+            step = _find_withheld_step(
+                skip_store, skip, list_withheld_skips(skips), settings, run_number
+            )
             if step is None:
                 continue
             step = max(step, entry.step)
@@ -49,7 +56,11 @@ def select_skips(
 
 
 def _find_withheld_step(
-    skip_store: SkipStore, skip: Skip, withheld_skips: Sequence[Skip], settings: JobSettings
+    skip_store: SkipStore,
+    skip: Skip,
+    withheld_skips: Sequence[Skip],
+    settings: JobSettings,
+    run_number: float,
 ) -> int | None:
     """Return the step from which a run with `withheld_skips` and `settings` withholds `skip`.
 
@@ -59,9 +70,11 @@ def _find_withheld_step(
     schedules = (settings, *(run.settings for run in definition.runs))
     if definition.state.phase.schedule_origin or any(s.is_elastic for s in schedules):
         return 0
-    if definition.weight_changes or definition.state.phase.live_weights.entries:
-        return 0
-    stop_step = _find_stop_step(skip_store, skip, withheld_skips, settings)
+    if settings.is_mixture:
+        if not (merged := _add_live_weights(skip_store, definition, settings, run_number)):
+            return 0
+        definition, settings = merged
+    stop_step = _find_stop_step(skip_store, skip, definition, withheld_skips, settings)
     # A run from the rollback's checkpoint chooses its own lane counts for the added sources.
     phase = definition.state.phase
     sources = tuple(s for s in phase.sources if s.settings.name not in definition.added_names)
@@ -86,11 +99,40 @@ def _find_withheld_step(
     return min(skip.start, *differing_steps) if phase.order_version >= 3 else 0
 
 
+def _add_live_weights(
+    skip_store: SkipStore, definition: SkipDefinition, settings: JobSettings, run_number: float
+) -> tuple[SkipDefinition, JobSettings] | None:
+    """Return both with their live weights in their schedules, or None if those are unknown.
+
+    Another `weight` argument removes a source's entries, and a later state lacks replaced ones.
+    """
+    live, changes = definition.state.phase.live_weights, definition.weight_changes
+    if live.entries or changes:
+        schedules = (definition.saved_settings, *(run.settings for run in definition.runs))
+        keys = describe_weight_arguments(settings)
+        if (
+            definition.has_late_weights
+            or (definition.first_run_index and live.entries)
+            or any(describe_weight_arguments(other) != keys for other in schedules)
+        ):
+            return None
+    runs = [
+        replace(run, settings=merge_recorded_changes(run.settings, changes, live))
+        for run in definition.runs
+    ]
+    own_changes = skip_store.read_weight_changes(live.number, run_number - 1)
+    return replace(definition, runs=runs), merge_recorded_changes(settings, own_changes, live)
+
+
 def _find_stop_step(
-    skip_store: SkipStore, skip: Skip, withheld_skips: Iterable[Skip], settings: JobSettings
+    skip_store: SkipStore,
+    skip: Skip,
+    definition: SkipDefinition,
+    withheld_skips: Iterable[Skip],
+    settings: JobSettings,
 ) -> int:
     """Return the first step whose scheduled values cannot affect the rows of `skip`."""
-    definition, resolution = skip_store.read_definition(skip), skip_store.find_resolution(skip)
+    resolution = skip_store.find_resolution(skip)
     first_run, state = definition.runs[0], definition.state
     schedules = (settings, *(run.settings for run in definition.runs))
     has_early_weights = any(can_apply_weights_early(s, definition.stop) for s in schedules)

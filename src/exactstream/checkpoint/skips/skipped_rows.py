@@ -17,6 +17,11 @@ from exactstream.checkpoint import encoding
 from exactstream.checkpoint.names import SKIP_DIRECTORY, SKIPPED_ROW_DIRECTORY
 from exactstream.checkpoint.records import CheckpointEntry, Skip
 from exactstream.checkpoint.resume.corpora import JobExclusions
+from exactstream.checkpoint.weight_requests import (
+    WeightRequest,
+    read_weight_requests,
+    select_recorded_changes,
+)
 from exactstream.errors import ConfigurationError, DamagedCheckpointError
 from exactstream.order import step_rows
 from exactstream.order.live_weights import WeightChange
@@ -107,6 +112,7 @@ class SkipDefinition(Struct, frozen=True):
         later_order: That of the first checkpoint from `stop` on, or else of the branch's last one.
         logged_runs: The runs that had these steps, by ascending step.
         weight_changes: Those that these runs have applied since the rollback's checkpoint.
+        has_late_weights: Whether one of those may have applied after its step.
     """
 
     start: int
@@ -123,6 +129,7 @@ class SkipDefinition(Struct, frozen=True):
     later_order: OrderSummary | None = None
     logged_runs: tuple[LoggedRun, ...] = ()
     weight_changes: tuple[WeightChange, ...] = ()
+    has_late_weights: bool = False
 
     def add_samples(self, state: JobState, settings: JobSettings, first_index: int = 0) -> JobState:
         """Make a run with `settings` prove that it has the functions of `runs[first_index:]`.
@@ -192,6 +199,7 @@ class SkipStore:
         self._definitions: dict[str, SkipDefinition] = {}
         self._resolutions: dict[str, SkipResolution] = {}
         self._unwritten: dict[str, bytes] = {}
+        self._weight_requests: dict[int, list[WeightRequest]] = {}
 
     def add_definition(self, definition: SkipDefinition) -> Skip:
         key = encoding.compute_checksum(data := encoding.encode_object(definition))
@@ -217,6 +225,12 @@ class SkipStore:
             definition = encoding.read_referenced_object(self.store, reference, SkipDefinition)
             self._definitions[key] = definition
         return self._definitions[key]
+
+    def read_weight_changes(self, last_number: int, run_number: float) -> list[WeightChange]:
+        """Like `read_recorded_changes`, but read each request once."""
+        if last_number not in self._weight_requests:
+            self._weight_requests[last_number] = read_weight_requests(self.store, last_number)
+        return select_recorded_changes(self._weight_requests[last_number], last_number, run_number)
 
     def read_row_key(self, skip: Skip) -> str:
         return self.read_definition(skip).row_key or skip.key

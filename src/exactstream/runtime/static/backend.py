@@ -5,8 +5,7 @@ from concurrent.futures import Future
 from typing import Any
 
 from exactstream.batch import Batch
-from exactstream.checkpoint.records import Checkpoint, encode_metadata
-from exactstream.checkpoint.resume.logged_resume import RequestedStep
+from exactstream.checkpoint.records import Checkpoint, RequestedStep, encode_metadata
 from exactstream.errors import ConfigurationError
 from exactstream.metrics import LoaderMetrics
 from exactstream.order.steps import StepBoundary

@@ -7,8 +7,7 @@ from typing import Any
 
 from msgspec.structs import asdict, replace
 
-from exactstream.checkpoint.records import Checkpoint, CheckpointEntry
-from exactstream.checkpoint.resume.logged_resume import RequestedStep
+from exactstream.checkpoint.records import Checkpoint, CheckpointEntry, RequestedStep
 from exactstream.checkpoint.run_log import RunLog
 from exactstream.checkpoint.skips.replay import ReplayTask
 from exactstream.coordination.messages import (
