@@ -43,7 +43,14 @@ logs none, and the resumed epoch ends with its scheduler step. `LoaderTrainer` m
 Six Lightning jobs, with metrics of the validation, the step and the epoch, resume from each of their checkpoints with the scheduler state
 and the weights of a run without checkpoints. The cost is that a crash in that validation loses the deferred save.
 
-Two cases remain (`test_plateau_scheduler_resumes_inside_its_metric`):
+## An epoch's training mean
 
-- An epoch's training mean after a resume inside the epoch. Each rank has its own partial sums, and a save at an exception cannot gather them.
+A resume inside an epoch gave the scheduler the mean of the remaining steps. The checkpoint now stores the monitored means' and sums' totals
+over all processes, as of the last optimizer step, and each process of a resume starts with an equal share. That costs one gather per save, and
+only with such a scheduler. `test_epoch_mean_survives_sigterm_and_a_resize` goes from 3 processes to 2.
+
+These cases remain (`test_plateau_scheduler_resumes_inside_its_metric`):
+
 - A save that a hook or an exception makes before the scheduler's step. Its caller expects the file at once, so it cannot be deferred.
+- A save of several processes at an exception other than SIGTERM. Only some may have raised it, so they cannot gather the totals.
+- An epoch's minimum or maximum, and a `torchmetrics` object, whose state is the module's to save.

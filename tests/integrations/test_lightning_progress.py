@@ -2,6 +2,7 @@
 
 import shutil
 from functools import partial
+from pathlib import Path
 
 import pytest
 import torch
@@ -20,6 +21,7 @@ from lightning.pytorch.callbacks import (
 
 from exactstream.integrations.lightning import LoaderDataModule
 from tests.integrations import test_lightning
+from tests.integrations.jobs import run_workers
 from tests.integrations.test_lightning import RowCounter, fit_until_failure
 
 create_loader, create_trainer = test_lightning.create_loader, test_lightning.create_trainer
@@ -198,6 +200,8 @@ def check_resumed_scheduler(model, expected):
         ((), {}, {"limit_train_batches": 3}),  # The second epoch has one batch and no validation.
         ((), {"save_on_train_epoch_end": False}, {"max_epochs": 2}),
         (("mean",), {}, {"limit_train_batches": 2}),
+        (("mean",), {"every_n_train_steps": 1}, {}),
+        (("mean",), {"every_n_train_steps": 1}, {"accumulate_grad_batches": 3}),
         (("step_value", "step"), {"every_n_train_steps": 1}, {"val_check_interval": 3}),
         (("step_value", "step"), {"every_n_train_steps": 1}, {"accumulate_grad_batches": 3}),
     ],
@@ -219,10 +223,24 @@ def test_resume_keeps_the_steps_of_a_plateau_scheduler(
         check_resumed_scheduler(model, expected)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the metric is incomplete at the save"
+def test_epoch_mean_survives_sigterm_and_a_resize(small_corpus, tmp_path):
+    command = Path(__file__).with_name("lightning_plateau_worker.py"), small_corpus.index_location
+    records = run_workers(3, *command, tmp_path, 2) + run_workers(2, *command, tmp_path, 0)
+    assert sorted(record["step"] for record in records) == [0, 0, 0, 1, 1, 1, 2, 2, 3, 3]
+    row_ids = [row_id for record in records for row_id in record["row_ids"]]
+    (scheduler,) = torch.load(tmp_path / "last.ckpt")["lr_schedulers"]
+    assert scheduler["best"] == pytest.approx(sum(row_ids) / len(row_ids))
+
+
+_SAVED_BEFORE_VALIDATION = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the save precedes the metric"
 )
-@pytest.mark.parametrize(("monitor", "saved_step"), [("mean", 2), ("validation", 4)])
+
+
+@pytest.mark.parametrize(
+    ("monitor", "saved_step"),
+    [("mean", 2), pytest.param("validation", 4, marks=_SAVED_BEFORE_VALIDATION)],
+)
 def test_plateau_scheduler_resumes_inside_its_metric(fit_model, tmp_path, monitor, saved_step):
     class SavingModule(PlateauModule):
         def on_train_batch_end(self, *_):

@@ -4,6 +4,7 @@ Lightning steps them after its checkpoint callbacks have saved, stores no metric
 step in an epoch that it has resumed.
 """
 
+import sys
 from collections import deque
 from collections.abc import Callable
 from contextlib import AbstractContextManager
@@ -13,9 +14,10 @@ from typing import Any, cast
 import torch
 from lightning.pytorch import Trainer
 from lightning.pytorch.callbacks import ModelCheckpoint
+from lightning.pytorch.utilities.exceptions import SIGTERMException
 
 from exactstream.integrations.trainers.attributes import override_attribute, wrap_methods
-from exactstream.integrations.trainers.trainer_state import PlateauState
+from exactstream.integrations.trainers.trainer_state import EpochTotals, PlateauState
 
 _SAVE_HOOK_NAMES = ("on_train_batch_end", "on_validation_end", "on_train_epoch_end")
 
@@ -27,6 +29,60 @@ def list_monitors(trainer: Trainer) -> list[str]:
     return monitors if trainer.lightning_module.automatic_optimization else []
 
 
+class _EpochMetrics:
+    """Continues the monitored means and sums of an epoch, at any number of processes."""
+
+    def __init__(self, trainer: Trainer, totals: EpochTotals | None) -> None:
+        self._trainer = trainer
+        self._global_step = trainer.global_step
+        self._epoch = totals["epoch"] if totals else None
+        self._restored_sums = {
+            key: (value / trainer.world_size, size / trainer.world_size)
+            for key, (value, size) in (totals["sums"].items() if totals else ())
+        }
+        self._sums: dict[str, tuple[Any, Any]] = dict(self._restored_sums)
+
+    def update_sums(self) -> None:
+        """Record them only after an optimizer step, because a resume repeats later batches."""
+        trainer = self._trainer
+        if trainer.global_step == self._global_step:
+            return
+        self._global_step = trainer.global_step
+        if trainer.current_epoch != self._epoch:
+            self._epoch, self._restored_sums, self._sums = trainer.current_epoch, {}, {}
+        monitors = set(list_monitors(trainer))
+        for key, result in trainer.fit_loop.epoch_loop._results.items():
+            meta = result.meta
+            is_additive = result.is_tensor and (meta.is_mean_reduction or meta.is_sum_reduction)
+            if is_additive and meta.on_epoch and monitors & {meta.name, meta.forked_name(False)}:
+                value, size = self._restored_sums.pop(key, (0, 0))
+                result.value = result.value + value
+                if meta.is_mean_reduction:
+                    # Lightning reduces this tensor in place.
+                    size = result.cumulated_batch_size + size
+                    result.cumulated_batch_size = size.clone()
+                self._sums[key] = result.value.detach().clone(), size
+
+    def gather_totals(self) -> EpochTotals | None:
+        """Every process calls this, except at an exception that only some may have raised."""
+        self.update_sums()
+        all_sums = [{key: (float(value), float(size)) for key, (value, size) in self._sums.items()}]
+        if self._trainer.world_size > 1:
+            is_shared = not self._trainer.interrupted or isinstance(
+                sys.exception(), SIGTERMException
+            )
+            if not (is_shared and torch.distributed.is_initialized()):
+                return None
+            all_sums *= self._trainer.world_size
+            torch.distributed.all_gather_object(all_sums, all_sums[0])
+        totals: dict[str, tuple[float, float]] = {}
+        for sums in all_sums:
+            for key, (value, size) in sums.items():
+                total_value, total_size = totals.get(key, (0.0, 0.0))
+                totals[key] = total_value + value, total_size + size
+        return None if self._epoch is None else EpochTotals(epoch=self._epoch, sums=totals)
+
+
 class PlateauSchedule:
     """Defers the saves of `ModelCheckpoint` until no scheduler step of their batch is pending."""
 
@@ -35,6 +91,7 @@ class PlateauSchedule:
         self._loop: Any = trainer.fit_loop
         self._deferred_saves: deque[Callable[[], None]] = deque()
         self._stepped_batch_count = state["stepped_batch_count"] if state else 0
+        self._epoch_metrics = _EpochMetrics(trainer, state.get("totals") if state else None)
         for name, value in state["metrics"].items() if state else ():
             trainer.callback_metrics.setdefault(name, torch.tensor(value))
 
@@ -44,6 +101,7 @@ class PlateauSchedule:
         return PlateauState(
             metrics={name: float(metrics[name]) for name in names},
             stepped_batch_count=self._stepped_batch_count,
+            totals=self._epoch_metrics.gather_totals(),
         )
 
     def intercept_calls(self) -> AbstractContextManager[None]:
@@ -79,6 +137,7 @@ class PlateauSchedule:
 
     def _finish_batch(self, finish_batch: Callable[[], None]) -> None:
         finish_batch()
+        self._epoch_metrics.update_sums()
         if not self._loop.epoch_loop._num_ready_batches_reached():
             self._run_deferred_saves()
 

@@ -43,11 +43,19 @@ class MeshPosition(TypedDict):
     replica_count: int
 
 
+class EpochTotals(TypedDict):
+    """The monitored training metrics that Lightning accumulates over an epoch."""
+
+    epoch: int
+    sums: dict[str, tuple[float, float]]  # By Lightning's key, the value and the batch size.
+
+
 class PlateauState(TypedDict):
     """What Lightning's schedulers that take a metric need after a resume."""
 
     metrics: dict[str, float]  # The last value of each monitored metric.
     stepped_batch_count: int  # The batches after which those with `interval="step"` have stepped.
+    totals: EpochTotals | None  # Summed over all processes.
 
 
 class SavedState(TypedDict):
