@@ -174,6 +174,10 @@ An entry describes the code at its time, and later ones can replace it. The [man
 - [Checking a job from its workers' logs](verification.md)
 - [Verifying billions of rows](verify-at-scale.md)
 
+## The source
+
+- [The layout and size of the source](layout.md)
+
 ## Tests and independent checks
 
 - [Deterministic simulation of the protocol](simulation.md)
