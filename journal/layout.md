@@ -51,10 +51,10 @@ The guess was that a source which had grown by 31,000 lines in one release had t
 | Search | Result |
 |---|---|
 | vulture, and mypy's types for members that share a name | Three unused names. The other hits are public, framework hooks, unpacked tuple fields, or called by name in another process. Two functions serve only tests and benchmarks. |
-| mypy's unreachable code | 22 hits, nearly all checks of users' arguments |
+| mypy's unreachable code | 22 hits, mostly checks of users' arguments |
 | Places that share six lines | 79 pairs before, 76 after. 56 have only the same shape, as lists of fields do. Of the other 20, 19 are import lists or signatures of one interface, and one is a message's fields. |
 | Similar functions and statements, with local names normalized | About 20 real repetitions, of two to eight lines each |
-| Reading about 28,000 lines: `runtime`, both transports, the trainers, skips, checkpoints of groups | The static and elastic paths already share `BaseRun`, `LogUser`, `CheckpointQuorum`, `CommitQueue`, `TransformValidator`, `SupervisedLoop` and the framing. The trainers share `integrations/trainers`. |
+| Reading about 25,000 lines: `runtime`, both transports, the trainers, skips, checkpoints of groups | The static and elastic paths already share `BaseRun`, `LogUser`, `CheckpointQuorum`, `CommitQueue`, `TransformValidator`, `SupervisedLoop` and the framing. The trainers share `integrations/trainers`. |
 | Code for live peers of older releases | One refusal of another protocol version, and two fixed message tags |
 | The replay, now that a step log exists | Still needed: a checkpoint of versions 1 to 4 has no log, and a kill can lose a log's last seconds. |
 
