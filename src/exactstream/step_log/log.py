@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from operator import attrgetter, itemgetter
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from exactstream.errors import DamagedCheckpointError
 from exactstream.order.batch_sizes import apply_targets
@@ -74,13 +74,17 @@ class StepLog:
         self._spans[0].epoch_first_item = snapshot.epoch_start[0]
         self._epoch_starts = [snapshot.epoch_start]  # Each has an item number and a step.
         self._changes: list[tuple[int, ItemChanges]] = []  # Each segment's, with its `stop_item`.
-        fields = [cursors.list_columns() for cursors in state.cursors]
+        fields = np.zeros((len(state.cursors), state.split_count, 4), np.int64)
+        for source_fields, cursors in zip(fields, state.cursors, strict=True):
+            for column, values in zip(source_fields.T, astuple(cursors), strict=True):
+                if any(values):  # Most sources of a large mixture have no token offset.
+                    column[:] = values
         self._head = _State(
             item_number,
             index,
             state.slot,
             PhaseTables(state.phase, state.split_tables, state.token_ranges),
-            np.array(fields, np.int64).transpose(0, 2, 1).copy(),
+            fields,
             state.bad_row_counts,
             Counter(state.filtered_row_counts),
         )

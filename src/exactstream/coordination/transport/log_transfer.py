@@ -12,7 +12,12 @@ from functools import cached_property, partial
 from types import FunctionType, MethodType
 from typing import Any
 
+import msgspec
+from msgspec.structs import replace
+
 from exactstream.ipc.rpc import Link
+from exactstream.order.splits import Ranges
+from exactstream.order.state import JobState
 from exactstream.storage import StorageOptions, Store, open_store
 from exactstream.threads import DaemonThreadPool
 
@@ -23,12 +28,21 @@ class _Reference:
     """Stands for the store or a function in a pickle."""
 
 
+def _load_state(state: JobState, tables: bytes) -> JobState:
+    return replace(state, split_tables=msgspec.msgpack.decode(tables, type=list[list[Ranges]]))
+
+
 def _pickle(value: object, create_reference: Callable[[object], object]) -> bytes:
     """Replace each part for which `create_reference` does not return None."""
 
     class Pickler(pickle.Pickler):
         # Unlike `persistent_id`, it is not called for each of a state's millions of integers.
         def reducer_override(self, part: object) -> Any:
+            if part is _load_state:
+                return NotImplemented
+            if type(part) is JobState and part.split_tables:  # Pickle is 17 times slower.
+                tables = msgspec.msgpack.encode(part.split_tables)
+                return _load_state, (replace(part, split_tables=[]), tables)
             reference = create_reference(part)
             return NotImplemented if reference is None else (_Reference, (reference,))
 
