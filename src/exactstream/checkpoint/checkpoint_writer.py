@@ -115,7 +115,12 @@ class CheckpointWriter:
         self, requests: list[CheckpointRequest], parent: CheckpointEntry | None
     ) -> list[CheckpointEntry]:
         records, objects, changes, entries = self.records, PendingObjects(), self.changes, []
-        for request in requests:
+        for index, request in enumerate(requests):
+            check_state(request.state, requests[index - 1].state if index else None)
+            if (
+                index < len(requests) - 1
+            ):  # They are most of a manifest, and only speed up a resume.
+                request = request._replace(state=replace(request.state, resume_blocks={}))
             parent, change = self._add_objects(objects, request, parent, changes)
             entries.append(parent)
             changes = [change]
@@ -140,7 +145,7 @@ class CheckpointWriter:
         changes: list[SettingsChange],
     ) -> tuple[CheckpointEntry, SettingsChange]:
         """Return the checkpoint's entry, and the one change that later manifests repeat."""
-        check_state(state := replace(request.state, exclusions=self._reader.exclusions))
+        state = replace(request.state, exclusions=self._reader.exclusions)
         # No other run or attempt uses these names, so a delayed write cannot replace an object.
         self._attempt_count += 1
         last, chunks, segment = self.records.last, request.chunks, None

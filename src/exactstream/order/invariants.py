@@ -1,32 +1,48 @@
 """Checks a state before it is committed."""
 
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from itertools import compress
 
 from exactstream.errors import CheckpointError
 from exactstream.order.splits import Ranges, count_positions, is_partition
-from exactstream.order.state import JobState, TokenRange
+from exactstream.order.state import JobState, SourcePhase, TokenRange
 
 
-def check_state(state: JobState) -> None:
-    """Raise unless each source's splits partition its positions and contain their cursors."""
+def check_state(state: JobState, checked: JobState | None = None) -> None:
+    """Raise unless each source's splits partition its positions and contain their cursors.
+
+    The splits are not checked again if they equal those of `checked`, which has passed.
+    """
     split_ids = range(state.split_count)
+    has_checked_splits = checked and _get_splits(checked) == _get_splits(state)
     for index, (source, table, cursors) in enumerate(
         zip(state.phase.sources, state.split_tables, state.cursors, strict=True)
     ):
         name, token_ranges = source.settings.name, state.token_ranges.get(index, {})
-        parts: list[Ranges] = [((0, source.first_position),)] if source.first_position else []
-        for split_id in compress(split_ids, table):
-            parts.append(_omit_leading_parts(table[split_id], token_ranges.get(split_id, ())))
         is_complete = len(table) == len(cursors.cursors) == state.split_count
-        if not (is_complete and is_partition(parts, source.stop_position)):
+        if not (
+            is_complete and (has_checked_splits or _covers_source(source, table, token_ranges))
+        ):
             raise CheckpointError(f"the splits of source {name!r} do not partition its positions")
         masks = cursors.list_columns()[-1]
         for split_id in compress(split_ids, cursors.cursors):
             length = count_positions(table[split_id]) - masks[split_id].bit_length()
             if not 0 <= (cursor := cursors.cursors[split_id]) <= length:
                 raise CheckpointError(f"cursor {cursor} is outside split {split_id} of {name!r}")
+
+
+def _get_splits(state: JobState) -> tuple[object, ...]:
+    return state.phase, state.split_tables, state.token_ranges
+
+
+def _covers_source(
+    source: SourcePhase, table: list[Ranges], token_ranges: Mapping[int, Sequence[TokenRange]]
+) -> bool:
+    parts: list[Ranges] = [((0, source.first_position),)] if source.first_position else []
+    for split_id in compress(range(len(table)), table):
+        parts.append(_omit_leading_parts(table[split_id], token_ranges.get(split_id, ())))
+    return is_partition(parts, source.stop_position)
 
 
 def _omit_leading_parts(ranges: Ranges, token_ranges: Sequence[TokenRange]) -> Ranges:

@@ -39,6 +39,8 @@ def create_split_table(position_count: int, split_count: int) -> list[Ranges]:
 
 
 def count_positions(ranges: Ranges) -> int:
+    if len(ranges) == 1:  # Each checkpoint asks this of every split.
+        return ranges[0][1] - ranges[0][0]
     return sum(stop - start for start, stop in ranges)
 
 
