@@ -428,9 +428,8 @@ class Loader:
 
         It never blocks. The change is recorded in `checkpoint_location`, and a resume repeats it.
 
-        A return to an abandoned checkpoint that has passed the step without the change omits it. If
-        `load_state_dict` moves the run past that step, the change gets a new one, which rank 0
-        logs.
+        If a run starts from a checkpoint or position that has passed the step without the change,
+        the change moves to the first step that is not yet planned.
 
         Args:
             weights: By source name. The other sources keep theirs.
