@@ -3,14 +3,24 @@
 import itertools
 import random
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
+from exactstream import TimeoutOptions
 from exactstream.elastic.coordinator.assigner import SplitAssigner
+from exactstream.elastic.coordinator.coordinator import GroupCoordinator
 from exactstream.elastic.coordinator.ownerships import Ownership, OwnershipTable
 from exactstream.elastic.coordinator.workers import Worker
-from exactstream.elastic.messages import GroupJoin, Hello
+from exactstream.elastic.messages import (
+    CoordinatorAddress,
+    GroupJoin,
+    Hello,
+    JoinCancel,
+    OwnerFailure,
+    Ping,
+)
 from exactstream.order.events import Progress
 
 
@@ -147,3 +157,45 @@ def test_a_worker_whose_pool_grows_late_keeps_its_splits():
 
     job.run(40, get_round)
     assert job.grant_count == 8
+
+
+def test_failed_worker_gets_its_splits_back_if_the_only_other_is_lost():
+    job = Job(8, 1)
+    (member,), (server,) = job.workers, job.create_workers(1)
+    job.assigner.add_server(server)
+    job.assigner.add_failure(job.table.list_ownerships(member)[0], OwnerFailure(0, Mock()))
+    job.assign_gaps()
+    assert job.list_splits(server) == list(range(8))
+    server.is_connected = False
+    job.assigner.remove_worker(server, job.now)
+    job.run(1)
+    assert job.list_splits(member) == list(range(8))
+    job.assigner.add_failure(
+        job.table.list_ownerships(member)[0], failure := OwnerFailure(0, Mock())
+    )
+    assert job.assigner.find_failure(1) is failure
+
+
+def test_leader_checks_its_fence_once_another_coordinator_has_answered_a_join():
+    """Until then, the members of the newer group await the outcomes of its checkpoints."""
+    address, group_log, tasks = CoordinatorAddress(("host",), 1, "old"), Mock(), []
+    arguments = (
+        Mock(replica_count=1),
+        TimeoutOptions(),
+        group_log,
+        lambda *a: tasks.append(a),
+        Mock(),
+    )
+    coordinator, link = GroupCoordinator(address, *arguments), Mock()
+    coordinator.leadership._launch = Mock(), Mock(error=None)
+    coordinator.leadership.production = Mock()
+    coordinator.receive_message(link, Hello(1, "host", "", ("", 0)), 0)
+    join, check_counts = GroupJoin(1, "group", 0, 2, 0, 0, None, 1.0, 1, []), []
+    for now, message in enumerate([Ping(0, None), join, JoinCancel(1)]):
+        coordinator.receive_message(link, message, now)
+        tasks.clear()
+        coordinator.advance(now)
+        check_counts.append([task for task, _ in tasks].count(group_log.check_fence))
+        for _, finish in tasks:
+            finish(Mock(exception=lambda: None))
+    assert check_counts == [1, 0, 1]

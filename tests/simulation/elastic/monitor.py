@@ -291,7 +291,7 @@ class Monitor:
 
     def _list_skipped_rows(self, model, step):
         """With `ElasticBatchSize`, they are those of the last group whose model has `step`."""
-        cuts, order = set(), model.order
+        cuts, order, has_ended = set(), model.order, False
         started = sorted(
             (g for g in self._simulation.groups if g.run_number), key=lambda g: -g.run_number
         )
@@ -299,7 +299,10 @@ class Monitor:
             if group.models[0].order is not order:
                 continue
             if (index := step - group.models[0].step) >= 0 and not group.get_step(index):
+                has_ended = True
                 continue
+            if has_ended:  # A later group's model has the rows of `step` in earlier steps.
+                cuts.add((-1, 0))
             following = group.models[max(0, index + 1)]
             while following.parent and following.parent.step > step:
                 following = following.parent

@@ -39,7 +39,8 @@ class SplitAssigner:
         self._log = log
         self._members: list[Worker] = []  # Those of the last group.
         self._capacities = CapacityEstimator()
-        self._failed_workers: set[Worker] = set()
+        self._failed_workers: set[Worker] = set()  # They get splits only if no other can.
+        self._excluded_workers: set[Worker] = set()
         self._absent_workers: set[Worker] = set()  # Members that a starting group lacks.
         self._failure_counts: Counter[int] = Counter()  # By split ID.
         self._final_failures: dict[int, OwnerFailure] = {}  # By ownership number.
@@ -54,6 +55,7 @@ class SplitAssigner:
         self._members = members
         self._assign_time, self._rebalance_time = now, now + _REBALANCE_SECONDS
         self._failed_workers.clear()
+        self._excluded_workers.clear()
         self._failure_counts.clear()
 
     def expect_group(self, workers: Collection[Worker], now: float) -> None:
@@ -85,7 +87,7 @@ class SplitAssigner:
 
     def exclude_worker(self, worker: Worker) -> None:
         """It gets no splits for the rest of the group."""
-        self._failed_workers.add(worker)
+        self._excluded_workers.add(worker)
         self._table.revoke_worker(worker)
 
     def move_splits(self, worker: Worker, stop_item: int) -> None:
@@ -165,9 +167,17 @@ class SplitAssigner:
         return list(self._table.assign_gaps(needed_item, capacities))
 
     def _iterate_usable_workers(self) -> Iterator[Worker]:
-        workers = itertools.chain(self._members, self.servers)
-        failed, absent = self._failed_workers, self._absent_workers
-        return (w for w in workers if w.is_connected and w not in failed and w not in absent)
+        failed = []
+        has_healthy = False
+        for w in itertools.chain(self._members, self.servers):
+            if not w.is_connected or w in self._excluded_workers or w in self._absent_workers:
+                continue
+            if w in self._failed_workers:
+                failed.append(w)
+            else:
+                has_healthy = True
+                yield w
+        yield from () if has_healthy else failed
 
     def _list_capacities(self) -> dict[Worker, float]:
         """Return the workers that may get splits, in the order in which they do."""

@@ -107,6 +107,7 @@ class GroupCoordinator:
         elif isinstance(message, JoinCancel):
             if worker.join and worker.join.join_number == message.join_number:
                 self._joins.remove_join(worker)
+                self.leadership.schedule_fence_check()
             elif worker.join_number == message.join_number:
                 self.leadership.cancel_membership(worker)
         elif isinstance(message, RelayedRequest | RelayedReply):

@@ -112,6 +112,7 @@ class Group:
         self._requested_ack_step = join.step
         self._has_new_acks = self.has_final_status = False
         self._final_steps: dict[int, int] = {}  # Of the members that have closed; 0 after errors.
+        self._released_servers: set[Worker] = set()
         self._host_exit_time = math.inf
         self._host_step = 0  # Set once a host that ends the job stops waiting for the others.
 
@@ -225,30 +226,35 @@ class Group:
         return has_planned
 
     def release_members(self, coordinator_id: str, now: float) -> None:
-        """The host of the coordinator also waits for the checkpoints and the final status."""
+        """The host of the coordinator also waits for checkpoints, the final status and servers."""
         if not (self._leave_steps and self._has_new_acks):
             return
         received_step = min(
             (step for index, step in self._ack_steps.items() if index in self.members),
             default=self._requested_ack_step,
         )
-        self._has_new_acks = False
+        self._has_new_acks, servers = False, self.production.assigner.servers
         for index, step in list(self._leave_steps.items()):
+            end_step = self.stream.end_step
+            if is_final := end_step is not None and end_step <= step <= received_step:
+                broadcast_message(
+                    (w for w in servers if w not in self._released_servers), LeaveAck()
+                )
+                self._released_servers.update(servers)
             hosted = self.members[index].hello.hosted
             if hosted and hosted.address.coordinator_id == coordinator_id:
                 self._host_exit_time = min(self._host_exit_time, now + _FINAL_STATUS_SECONDS)
                 if now >= self._host_exit_time and not self.members[index].hello.is_departing:
                     self._host_step = step
                 exit_time = self._host_exit_time + _FINAL_WRITE_SECONDS * self.has_ended
-                awaits_status = not self.has_final_status and now < exit_time
-                if awaits_status or not self.checkpoints.is_idle:
+                # The coordinator's exit can reset a connection before a server has read it.
+                is_pending = not self.has_final_status or (is_final and bool(servers))
+                if (is_pending and now < exit_time) or not self.checkpoints.is_idle:
                     self._has_new_acks = True
                     continue
             if step <= received_step:
                 del self._leave_steps[index]
                 self.members[index].link.send_message(LeaveAck())
-                if self.stream.end_step is not None and step >= self.stream.end_step:
-                    broadcast_message(self.production.assigner.servers, LeaveAck())
 
     def find_timeout(self, now: float) -> Exception | None:
         cutoff_time = now - self.timeout_seconds

@@ -123,6 +123,11 @@ class Leadership:
         if not self.production:
             self._check_time = -math.inf
 
+    def schedule_fence_check(self) -> None:
+        """Another coordinator may have started a group, whose members await this one's refusals."""
+        if self.production:
+            self._check_time = -math.inf
+
     def record_position(self, item_number: int) -> None:
         self._host_item = item_number if item_number > 0 else self._host_item
 
