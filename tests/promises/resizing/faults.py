@@ -208,7 +208,7 @@ class Faults:
         self.wait_for_weight_changes()
         self.changes_weights = False  # A later change could give abandoned steps other rows.
         target = saved[-2:][0]
-        keeps_steps = not (job.batch_size_target or job.has_live_weights or target.skipped_steps)
+        keeps_steps = not (job.batch_size_target or target.skipped_steps)
         can_skip = keeps_steps and saved[-1].step > target.step + 3
         steps = range(target.step + 1, target.step + 3) if can_skip else None
         self._roll_back_to(target, steps)
