@@ -1,7 +1,7 @@
 """Launches a job with real loaders, and tracks what each of its checkpoints has consumed."""
 
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from functools import partial
@@ -20,6 +20,7 @@ from tests.support.progress import save_progress
 # A hang becomes an exception.
 TIMEOUTS = TimeoutOptions(join_seconds=90, checkpoint_seconds=90, peer_seconds=90)
 OMITTED_SOURCE_ERROR = re.compile("(compiled list|replaying them).* weight=0")
+AMBIGUOUS_IDS_ERROR = re.compile(r"'(\S+)': the new excluded_row_ids are ambiguous.*? index (\w+)")
 
 
 class SavedState(NamedTuple):
@@ -62,6 +63,7 @@ class Job:
         self.other_lineages = []
         self.skip_builds = {}  # By a skipped step's number and tokens, the builds of its replay.
         self.sources = {}
+        self._read_builds = defaultdict(set)  # By source name, the fingerprints of all launches.
         self.is_mixture = random.random() < 0.6
         self.batch_sizes = {0: random.randint(2, 10)}
         self.sequence_length = random.choice([None, None, 8, 24])
@@ -106,6 +108,7 @@ class Job:
         builds = {name: self.get_build(name) for name in self.get_passed_sources()}
         for name, build in builds.items():
             source = self.sources[name]
+            self._read_builds[name].add(build.fingerprint)
             lineage.excluded_markers |= set(source.list_excluded_markers(build))
             lineage.excluded_files |= {f.first_marker for f in source.list_excluded_files(build)}
         old_steps, new_steps = lineage.steps[state.step_count :], self._merge_steps(results)
@@ -175,18 +178,35 @@ class Job:
         )
 
     def _launch_job(self, random, consume):
-        """A compiled list or a replay can need an omitted source's index. Apply the remedy."""
-        try:
-            return self._launch_ranks(random, consume)
-        except ConfigurationError as error:
-            has_omitted_source = len(self.get_passed_sources()) < len(self.sources)
-            if not (has_omitted_source and OMITTED_SOURCE_ERROR.search(str(error))):
-                raise
+        """Apply the remedy of each refusal that the history justifies."""
+        while True:
+            try:
+                return self._launch_ranks(random, consume)
+            except ConfigurationError as error:
+                if not (self._restore_sources(str(error)) or self._compile_row_ids(str(error))):
+                    raise
+
+    def _restore_sources(self, message):
+        """A compiled list or a replay can need an omitted source's index."""
+        omitted_sources = [source for source in self.sources.values() if source.is_omitted]
+        if not (omitted_sources and OMITTED_SOURCE_ERROR.search(message)):
+            return False
         self.counts["refused_omissions"] += 1
-        for source in self.sources.values():
-            if source.is_omitted:
-                source.is_omitted, source.weights = False, {0: 0}
-        return self._launch_ranks(random, consume)
+        for source in omitted_sources:
+            source.is_omitted, source.weights = False, {0: 0}
+        return True
+
+    def _compile_row_ids(self, message):
+        """Plain IDs are ambiguous if a launch has read another build than the unpinned one."""
+        match = AMBIGUOUS_IDS_ERROR.search(message)
+        if not match or (name := match[1]) in self.lineage.states[-1].builds:
+            return False
+        other_builds = self._read_builds[name] - {self.get_build(name).fingerprint}
+        if self.sources[name].compiles_exclusions or match[2] not in other_builds:
+            return False
+        self.counts["refused_row_ids"] += 1
+        self.sources[name].compiles_exclusions = True
+        return True
 
     def _launch_ranks(self, random, consume):
         past_settings = [
