@@ -24,7 +24,7 @@ changes no earlier step, which resumes with a new schedule entry already rely on
   beyond that round gives up its ownership, and a leader whose phase loses to another's items plans again.
 - A static job computes its phases again at each launch. It therefore reads the answers, applies them at their steps, and starts a lineage of its own.
   While it repeats steps that an earlier run has logged, it takes no request.
-- Skips compare settings to decide whether a run has a skip's order. Settings do not have the entries, so such a job withholds the rows at once.
+- Skips compare settings to decide whether a run has a skip's order, with each side's recorded changes merged into its schedules.
 
 **A wrong first version** refused a request without a phase. In 1 of 4,400 simulated schedules (seed 655), a leader refused a step that it had confirmed
 but not logged, and its successor applied the request. A refusal is now a phase too.
@@ -42,9 +42,6 @@ step, which dropped the change for good. The second run now deletes such answers
 
 Listings are not used, since a stale one would drop a recorded change.
 
-**Two more** came from the independent check: an elastic launch continued a log that had passed a recorded step without the change, and a run that loaded
-a later position dropped a change that it had just answered. An answer now names its lineage.
-
 ## Measurements
 
 `python -m benchmarks.live_weights --step-seconds 0.01`: one worker, local files, no transform, three alternated runs of each kind on a loaded machine.
@@ -59,11 +56,21 @@ No peer was timed. The restart is a checkpoint and a new loader in the same proc
 
 The delay of the effect is the prefetch depth, which is the price of this design. Of 4,000 simulated elastic schedules on 66d8c350, only seed 5603 failed.
 
+## Branches, skips and positions
+
+| Problem | Options | Choice |
+|---|---|---|
+| A skip changed the other steps' rows. If only a later run had a change, the skip's order was also taken for the new one. | Always withhold at once; compare the merged schedules | Compare. Another `weight` argument removes entries, so that run still withholds at once. |
+| A return to a branch that had passed a change's step omitted it for good. | Refuse the return; store a new request; apply it at the first free step | The last. It follows from the resumed position, so it needs no record. A new request could land behind a later change. |
+| No record has that late step, so a replay could find other rows. | Record it; refuse the replay | Refuse. The step log normally has the rows. |
+| The lineage of a run that loaded a position starts there, so no resume found it. | Copy the log up to there; name the position in the start record | The second, which also leads to the earlier bad rows. |
+| `verify` and skips lacked a fork's inherited changes. | Read the original; copy them | Copy. A fork must not need its original. |
+
+In 65 random histories with changes, packing, skips and resumes, static and elastic, every step equalled that of a job with the same entries in its schedule.
+
 ## Open
 
-- A static run that loads a position while a change is pending starts a lineage there. No resume finds that lineage before its first checkpoint.
-- A position from before a later run's change, in another lineage, continues without that change if its step has passed.
 - A superseded static run can take a request in the 5 s before it notices its fence, and log that phase in a lineage that its successor shares.
   The successor would then raise `TransformError` or stop logging. No row is wrong, and a restart clears it. This follows from the code; no test has it.
 - An elastic job cannot change steps that are in its log. After a rollback far back, that needs other `weight` arguments.
-- `verify` does not read the changes of a fork, so it rejects one in which a change has paused or enabled a source.
+- `verify` does not compare the other steps of a run with live weights and a skip with those of the skip's origin.

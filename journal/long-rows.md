@@ -24,7 +24,10 @@ With the same job, the first step took 14.3 s where nothing was saved, and 5.2 s
 
 - I first looked up rows from 256 KiB on. On a saturated store, a lookup waited 1 to 1.5 s behind the first reads, to save a transform of 0.3 s. The limit is 1 MiB.
 - The checksum does not cover other fields. They are saved too, since Hugging Face tokenizers return `attention_mask`. The rest of a row thus keeps its earlier fields until `transform_version` changes.
-- The checkpoint location now holds tokens. A takedown deletes them all, and so does the next run with new exclusions, since the run before it could save an erased row again.
+- The checkpoint location now holds tokens. A takedown deletes them all, but a live job could then save an erased row again.
+  A worker now lists the takedown records before and after each upload, and keeps the object only if a launch has approved exactly those records for its source's exclusions.
+  Searching the records in each worker would read up to 2²⁴ keys. The price is that a live job saves no tokens from a takedown to its next launch.
+  If a worker is killed between an upload that overlaps a takedown and its second listing, the next run deletes the object.
 
 ## What remains
 

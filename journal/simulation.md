@@ -97,3 +97,17 @@ The simulator found no wrong row, cursor or bad-row list.
 - A closing rank 0 stops waiting for a rank that has been silent for 40 s, whatever `peer_seconds`
   allows. A rank that was only paused then raises. The simulator applies that limit only to
   launches that are already allowed to fail.
+
+## The elastic schedules from seed 5,000,000
+
+42,500 schedules and 9,500 with `--weights` on ce95a865 gave seven failures.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 5004088 | Dropped items were not compared with the log, so another transform changed `dropped_row_ids`. | They are compared. |
+| 5502063 | A `GroupStart` after a cancelled join made a survivor, whose group then started before the latest checkpoint. | Only a successful join makes one. |
+| 5027607 | A failed owner's splits went to a server that had lost power, and then to nobody. The job hung. | A failed owner gets splits if no other can. |
+| 5509340 | An owner failed for good while plans were being repeated. Its error waited for steps that never came. | A blocked repetition raises it. |
+| 5026649 | A replaced leader refused its checkpoints only at its next fence check, after up to 5 s. | A cancelled join starts that check. |
+| 5041764 | The oracle expected an outcome from a worker that could not know of the new group before its timeout. | The oracle waits for that worker's next group. |
+| 5036306 | The oracle gave a skip the rows of a rewound group, although the last model ended before that step. | The oracle counts that as ambiguous. |

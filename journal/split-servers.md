@@ -46,8 +46,16 @@ during the launch, all new pipelines had reported after 1.4 s, and the samples h
   so the first round waited for the last. With that one line fixed, three runs lost 0.10 to 0.12 s.
 - **A forced move before the first reports** restarted every pipeline at item 0, twice. It now waits for those reports.
 
-## A server that gets too little work
+## A server that got too little work
 
-In one run of the whole suite at 9661e499, `test_group_outlasts_a_pause_a_departure_and_a_kill_of_servers` failed at its first wait: the new server had not
-transformed 300 rows after about 50 s. The test passed in the other runs of that day. **The cause is unknown.** One untested guess is that a slow start lowers the
-server's capacity, which doubles again only every five minutes. The test is unchanged, so it can fail again.
+In one run of the suite, `test_group_outlasts_a_pause_a_departure_and_a_kill_of_servers` saw a server transform under 300 rows in 200 steps.
+
+- **The wrong guess** was a capacity that a slow start had lowered. The log had no such warning, and the failed wait was the one after the server's pause, not its first.
+- **The cause.** A trace of the leader showed the server with all splits, and the log's head standing at item 6,056. A burst of fast steps had raised the members'
+  fetch depth to 256 steps, whatever their `prefetch_rows=64`. A server gets its splits at the head, so it had nothing to do until the trainer had consumed those steps.
+- **The fix.** `prefetch_rows` now bounds the fetched batches, as the manual always said.
+
+With the server stopped for 20 s during its start and resumed 3 s late, the test failed 6 of 10 times before the fix, and 0 of 9 after it. The test is unchanged.
+
+A server could also miss the end of the data, in 2 of 12 runs at a load of 130. By reading, the host could kill its coordinator before the server had read its release.
+The host now waits until the servers have left, and 12 of 12 runs passed at a load of 90. A server that is cut off at that moment still waits for `join_seconds`.

@@ -90,3 +90,14 @@ def test_lost_splits_restart_at_the_last_taken_step_unless_a_member_lacks_an_ear
     assert (group.advance_stream(0), group.owned_item) == ([1], BATCH_SIZE)
     group.advance_stream(3)
     assert group.window.offer_stop_item > 8 * BATCH_SIZE
+
+
+def test_repeated_plan_that_lacks_an_offer_names_its_items():
+    """The failure of their owner then ends the launch, although planned steps are unconsumed."""
+    group = Group()
+    group.consume_steps(0)
+    assert group.stream.find_awaited_item() is None
+    group.plan_step = lambda _: None
+    group.stream.request_step(0, 2)
+    group.advance_stream(0)
+    assert group.stream.find_awaited_item() == 3 * BATCH_SIZE

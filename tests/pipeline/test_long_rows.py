@@ -162,9 +162,9 @@ def test_live_job_saves_no_tokens_after_a_takedown(job, monkeypatch, elastic, is
         write_object(store, name, data)
 
     def write_row(*arguments):
-        if is_armed.is_set() and not is_during_upload:
-            uploads.append(take_down())
-        if is_armed.is_set():
+        if is_armed.is_set():  # The run has then started.
+            if not is_during_upload:
+                uploads.append(take_down())
             write_long_row(*arguments)
 
     is_armed = threading.Event()

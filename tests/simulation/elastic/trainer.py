@@ -224,7 +224,9 @@ class Member:
         quiet_seconds = simulation.scheduler.time - max(
             simulation.disturbed_until, group.create_time
         )
-        is_overdue = group is not self.group and quiet_seconds > _OUTCOME_SECONDS
+        # Until its next group has started, a worker cannot know that this one was replaced.
+        is_replaced = group is not self.group and self.worker.member.membership.start
+        is_overdue = is_replaced and quiet_seconds > _OUTCOME_SECONDS
         check_condition(not is_overdue, f"liveness: {self.worker.name} got no outcome for {key}")
         self.worker.call_later(_OUTCOME_SECONDS / 4, self._check_outcome_delay, key)
 

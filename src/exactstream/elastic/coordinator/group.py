@@ -219,10 +219,10 @@ class Group:
         has_planned = self.checkpoints.are_samples_stored and self.stream.advance(now)
         self._pass_reports(now)
         self.checkpoints.advance(now)
-        if self.stream.is_blocked and self.stream.is_drained:  # The earlier steps come first.
-            awaited_item = self._cutter.position.item_number + self._cutter.count_awaited_items()
-            if failure := self.production.assigner.find_failure(awaited_item):
-                raise failure.error.to_error()
+        if (awaited_item := self.stream.find_awaited_item()) and (
+            failure := self.production.assigner.find_failure(awaited_item)
+        ):
+            raise failure.error.to_error()
         return has_planned
 
     def release_members(self, coordinator_id: str, now: float) -> None:

@@ -68,6 +68,14 @@ class PlanStream:
         """Whether a consumer has taken all planned steps."""
         return self._consumed_step >= self._delivered_position.step
 
+    def find_awaited_item(self) -> int | None:
+        """Return the end of the items that block a consumer, unless earlier steps come first."""
+        if self.is_blocked and self._requests:
+            return self._extents[min(self._requests)][0].next_position.item_number
+        if self.is_blocked and self.is_drained:
+            return self._cutter.position.item_number + self._cutter.count_awaited_items()
+        return None
+
     def add_consumption(self, member: int, consumption: Consumption) -> None:
         if member not in self.consumed_steps:  # It is closing, and has missed plans since.
             return
