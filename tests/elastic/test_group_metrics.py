@@ -6,6 +6,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 from exactstream import BalanceOptions, Loader, Source, TransformFactory
+from exactstream.checkpoint.status import read_run_status
 from tests.support.balanced_jobs import IN_TRAINER, PACKING, tokenize_row
 from tests.support.elastic_jobs import WorkerProcess
 from tests.support.loader_jobs import wait_until
@@ -93,3 +94,12 @@ def test_prefetch_rows_bounds_the_fetched_batches(create_job):
         job.take_step()
         wait_until(lambda: loader.get_metrics().queued_batch_count >= 2)
         assert loader.get_metrics().queued_batch_count <= 64 // 16
+
+
+def test_final_status_has_the_steps_since_the_last_report(create_job):
+    job = create_job()
+    job.join_group(job.start_workers(1))
+    job.train(20)
+    job.close()
+    timeline = read_run_status(job.arguments["checkpoint_location"]).timeline
+    assert sum(interval.step_count for interval in timeline.intervals) == 20

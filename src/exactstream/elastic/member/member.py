@@ -164,6 +164,7 @@ class MemberSession:
         if self._membership and plans:
             self._membership.drain_consumptions()
             plans.close()
+            self.send_to_leader(self._create_ping(is_for_leader=True))  # For the final status.
         self._leave_request = (LeaveRequest(plans.position.step if plans else 0, error), on_release)
         self.send_to_leader(self._leave_request[0])
         self._check_leave_request()

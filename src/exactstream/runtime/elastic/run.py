@@ -226,6 +226,7 @@ class ElasticRun(BaseRun):
 
         with closing(self.saver), self._cleanup:
             try:
+                self._session.take_activity = self._activity_meter.get_activity
                 self._network.call_soon(self._session.leave, description, released.set)
                 released.wait(seconds)
             finally:
