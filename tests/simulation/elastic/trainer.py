@@ -225,7 +225,8 @@ class Member:
             simulation.disturbed_until, group.create_time
         )
         # Until its next group has started, a worker cannot know that this one was replaced.
-        is_replaced = group is not self.group and self.worker.member.membership.start
+        membership = self.worker.member.membership
+        is_replaced = group is not self.group and membership and membership.start
         is_overdue = is_replaced and quiet_seconds > _OUTCOME_SECONDS
         check_condition(not is_overdue, f"liveness: {self.worker.name} got no outcome for {key}")
         self.worker.call_later(_OUTCOME_SECONDS / 4, self._check_outcome_delay, key)
