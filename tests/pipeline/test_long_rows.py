@@ -18,7 +18,8 @@ from exactstream import (
     TransformOptions,
     remove_copies,
 )
-from exactstream.checkpoint.long_rows import delete_delivered_rows, write_long_row
+from exactstream.checkpoint.long_rows import LongRow, delete_delivered_rows, write_long_row
+from exactstream.order.settings import SourceSettings
 from exactstream.pipeline import long_rows
 from exactstream.storage import open_store
 from exactstream.storage.posix.store import PosixStore
@@ -172,6 +173,21 @@ def test_live_job_saves_no_tokens_after_a_takedown(job, monkeypatch, elastic, is
     monkeypatch.setattr(long_rows.long_rows, "write_long_row", write_row)
     job.run_steps(110, elastic=elastic, handle_batch=is_armed.set)
     assert uploads
+    assert not job.list_objects()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the worker knows of the upload")
+def test_takedown_erases_the_concurrent_upload_of_a_killed_worker(job, monkeypatch):
+    def write_late(name, data):
+        remove_copies(job.index_location, row_ids=[0], checkpoint_locations=[job.location])
+        PosixStore.write_object(store, name, data)
+
+    job.run_steps(1)
+    store = open_store(job.location)
+    monkeypatch.setattr(store, "write_object", write_late)
+    monkeypatch.setattr(store, "delete_objects", lambda _: None)  # The worker is dead by then.
+    row = LongRow(SourceSettings("default", "fingerprint", ROW_COUNT), None, 0)
+    write_long_row(store, row, np.arange(ROW_LENGTH), 1, 1)
     assert not job.list_objects()
 
 
