@@ -98,8 +98,7 @@ class VersionSearch:
         self._builds += _list_unfinished_builds(groups, named_rows)
         self._moves = read_file_table(store, builds[0].fingerprint).moves if builds else []
         self._equivalent_ids = set(map(frozenset, equivalent_ids))
-        _compute_missing_keys(store, builds, named_rows)
-        self._keyed_digests = list_keyed_digests(store)
+        self._keyed_digests = _compute_missing_keys(store, builds, named_rows)
         self._recorded_rows = read_tombstones(store)
         self._erased_rows = merge_tombstones(self._recorded_rows, named_rows)
         self._candidate_rows: list[_CandidateRows] = []
@@ -398,8 +397,11 @@ def _list_unfinished_builds(groups: list[list[IndexedFile]], rows: Tombstones) -
     return [_Build("", select_longest_versions(files)) for files in builds]
 
 
-def _compute_missing_keys(store: Store, builds: Sequence[Index], file_ids: Collection[int]) -> None:
-    """Scan the originals of files without keys, which may be edited before the next build."""
+def _compute_missing_keys(store: Store, builds: Sequence[Index], file_ids: Collection[int]) -> set[int]:
+    """Scan the originals of files without keys, which may be edited before the next build.
+
+    Return the digests of all files that then have keys.
+    """
     digests = list_keyed_digests(store) | {0}  # Index versions 1 and 2 have no digests.
     for build in builds:
         table = read_file_table(store, build.fingerprint)
@@ -410,6 +412,7 @@ def _compute_missing_keys(store: Store, builds: Sequence[Index], file_ids: Colle
                 scan_file(original, table.options, hasher := RowHasher({}, store), build.data_store)
                 hasher.write_keys()
                 digests.add(hasher.digest)
+    return digests - {0}
 
 
 def _select_related(
