@@ -431,6 +431,23 @@ def test_partitions_of_a_join_task_share_requests_and_find_every_duplicate(monke
             run_build(f"index-{key}")
 
 
+def test_append_divides_the_search_of_earlier_rows_among_tasks(monkeypatch):
+    limit_task_rows(monkeypatch, 10)
+    write_keys("a.jsonl", range(1, 601))
+    run_build()
+    run_task, task_types = builder.run_task, []
+
+    def record_task(task, context):
+        task_types.append(type(task).__name__)
+        run_task(task, context)
+
+    monkeypatch.setattr(builder, "run_task", record_task)
+    write_keys("b.jsonl", [700, 345])
+    with pytest.raises(DataError, match=r"row 344 of 'a\.jsonl' and row 1 of 'b"):
+        run_build()
+    assert task_types.count("JoinTask") == 4
+
+
 @pytest.mark.parametrize("join_task_count", [1, 32])
 def test_table_that_is_damaged_before_its_join_is_computed_again(monkeypatch, join_task_count):
     limit_task_rows(monkeypatch, 40)

@@ -397,7 +397,9 @@ def _list_unfinished_builds(groups: list[list[IndexedFile]], rows: Tombstones) -
     return [_Build("", select_longest_versions(files)) for files in builds]
 
 
-def _compute_missing_keys(store: Store, builds: Sequence[Index], file_ids: Collection[int]) -> set[int]:
+def _compute_missing_keys(
+    store: Store, builds: Sequence[Index], file_ids: Collection[int]
+) -> set[int]:
     """Scan the originals of files without keys, which may be edited before the next build.
 
     Return the digests of all files that then have keys.

@@ -19,6 +19,7 @@ from exactstream.storage import Store
 
 _MAX_TABLE_ROW_COUNT = 1 << 22
 _MAX_PARTITION_ENTRY_COUNT = 1 << 23
+_PREFIX_RATIO = 16  # A partition scans this many times as many prefixes of earlier rows.
 # Every join task makes two requests for each table. See journal/corpus-lifecycle.md.
 _MAX_TASK_PARTITION_COUNT, _MIN_JOIN_TASK_COUNT = 4, 32
 _MAX_CANDIDATE_COUNT = 1 << 25  # Above it, a search reads all keys of the candidates' files.
@@ -142,7 +143,10 @@ class KeyLookup:
             new_spans, origin_spans = map(self._select_spans, (query.new_rows, query.origin_rows))
             query_tables = [t for t in query_tables if not new_spans.isdisjoint(t.table.spans)]
             other_tables = [t for t in tables if not origin_spans.isdisjoint(t.table.spans)]
-        bits = _count_partition_bits(sum(t.table.entry_count for t in query_tables))
+        bits = max(
+            _count_partition_bits(sum(t.table.entry_count for t in query_tables)),
+            _count_partition_bits(sum(t.table.entry_count for t in other_tables) // _PREFIX_RATIO),
+        )
         inputs = JoinInputs(
             query_tables,
             other_tables,
