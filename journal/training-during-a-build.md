@@ -56,9 +56,12 @@ But the [measure without training](validation-loss.md) shows a real cost (`pytho
 
 The benchmark is pessimistic, since its first 240 steps mix 2 and 14 files where a real job mixes 128 and 810. That is an argument and no measurement, so the option stays off by default.
 
+A growth factor of 32 does not meet the target either. With partitions that end at 2, 32 and 1,024 files, the 48 seeds from 100 gave **+0.21% ± 0.05** (1.2672 against 1.2646). It would also need a
+build that is 32 times faster than training, so the factor stays 8.
+
 ## What remains
 
-- Train 16 seeds or more, also with a growth factor of 32, and with a first partition of a whole group. A factor of 32 needs a build that is 32 times faster than training, about 42 cores for the reference job.
+- Train with a first partition of a whole group, which needs a corpus of 60,000 files.
 - Exclusions during the build. A takedown now stops training until the build ends.
 - Copy a partition's groups during its scan, as a first build does. Only the subset values of duplicates prevent that.
 - The simulators and the independent check have no partitioned sources.
