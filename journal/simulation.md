@@ -100,7 +100,7 @@ The simulator found no wrong row, cursor or bad-row list.
 
 ## The elastic schedules from seed 5,000,000
 
-42,500 schedules and 9,500 with `--weights` on ce95a865 gave seven failures.
+42,500 schedules and 9,500 with `--weights` on ce95a865 gave the first seven failures. Later commits gave the others.
 
 | Seed | Cause | Fix |
 |---|---|---|
@@ -111,3 +111,4 @@ The simulator found no wrong row, cursor or bad-row list.
 | 5026649 | A replaced leader refused its checkpoints only at its next fence check, after up to 5 s. | A cancelled join starts that check. |
 | 5041764 | The oracle expected an outcome from a worker that could not know of the new group before its timeout. | The oracle waits for that worker's next group. |
 | 5036306 | The oracle gave a skip the rows of a rewound group, although the last model ended before that step. | The oracle counts that as ambiguous. |
+| 5601732 | A rival group started late, so two coordinators each saw itself as the next group's leader. One fenced the other 0.1 s after the members had cancelled their joins. | It checks for that after its reads of the log. |

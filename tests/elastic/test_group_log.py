@@ -314,3 +314,14 @@ def test_join_is_not_refused_for_a_rollback_that_a_later_group_has_followed(stor
     first.start_group(5)
     first.save_checkpoint(8)
     assert second.start_group(8)
+
+
+def test_group_that_is_abandoned_during_a_conflict_fences_no_other(store, monkeypatch):
+    run_number = (leader := LoggedCoordinator(store)).start_group(0)
+    standby, reads = LoggedCoordinator(store).group_log, []
+    leader.start_group(0, run_number)
+    find_log_end = standby._find_log_end
+    monkeypatch.setattr(standby, "_find_log_end", lambda: reads.append(find_log_end()))
+    with pytest.raises(GroupError, match="a member has left"):
+        standby.start_group(2, 0, True, run_number, is_abandoned=lambda: bool(reads))
+    leader.group_log.check_fence()

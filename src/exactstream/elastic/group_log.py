@@ -190,13 +190,13 @@ class GroupLog(LogUser):
                 continue
             if self._append_group_record(record):
                 break
-            if is_abandoned():
-                self._find_log_end()
-                raise GroupError("a member has left before the group could start")
-            if has_conflicted:  # A group can commit faster than this one prepares its record.
+            # A group can commit faster than this one prepares its record.
+            if has_conflicted and not is_abandoned():
                 self._advance_to_record(self._fence_run(read_record(self.store, record.number)))
             else:
                 self._find_log_end()
+            if is_abandoned():  # Another coordinator may have started it during those reads.
+                raise GroupError("a member has left before the group could start")
             has_conflicted = True
         previous = self._fence.start
         is_continuation = previous is not None and previous.number == self._run_number
