@@ -17,6 +17,7 @@ from exactstream.runtime.activity_meter import ActivityMeter
 from exactstream.runtime.delivery_counters import DeliveryCounters
 from exactstream.storage import open_store
 from tests.support.consume_job import ConsumeJob
+from tests.support.examples import run_example
 from tests.support.loader_jobs import wait_until
 
 MARKUP = "<img src=x onerror=alert(1)>\"'&amp;\x1b[2J\u202e"
@@ -111,6 +112,13 @@ def test_watch_follows_a_job_until_it_closes(tmp_path, index_location):
         last_frame = process.stdout.read().rpartition("State")[2]
     assert process.returncode == 0
     assert "closed" in last_frame and "launch at step 0 with 1 worker," in last_frame
+
+
+def test_example_watches_a_job_and_writes_its_report(tmp_path, index_location):
+    last_frame = run_example("watch_job.py", index_location, tmp_path).rpartition("State")[2]
+    assert "closed" in last_frame and "at step 100, epoch 1" in last_frame
+    page = Page(tmp_path / "report.html")
+    assert (page.get_value("State"), page.get_value("Step")) == ("closed", "100")
 
 
 def test_report_of_a_job_without_a_timeline_or_a_log(tmp_path, cli, index_location):

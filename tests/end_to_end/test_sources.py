@@ -1,18 +1,19 @@
-"""Jobs on CSV, Lance, Delta Lake and the Hub are exact through a kill and resizes."""
+"""Jobs on CSV, Lance, Delta Lake, Iceberg and the Hub are exact through a kill and resizes."""
 
 import csv
 import re
 import subprocess
 import sys
-from pathlib import Path
 
 import lance
 import pyarrow as pa
 import pytest
 from deltalake import write_deltalake
+from pyiceberg.catalog.memory import InMemoryCatalog
 
 from exactstream import iterate_bad_rows
 from exactstream.cli import main
+from tests.support.examples import run_example
 from tests.support.hub_server import REPOSITORY_URL
 from tests.support.jsonl_files import encode_rows
 
@@ -37,8 +38,19 @@ def write_delta(directory):
     write_deltalake(directory, pa.Table.from_pylist(ROWS[1:]), partition_by=["lang"])
 
 
+def write_iceberg(directory):
+    rows = pa.Table.from_pylist(ROWS)
+    with InMemoryCatalog("test", warehouse=str(directory)) as catalog:
+        catalog.create_namespace("test")
+        table = catalog.create_table("test.table", rows.schema, f"file://{directory}")
+        table.update_spec().add_identity("lang").commit()
+        table.append(rows)
+        table.delete("id = 400")  # The replaced file stays in the directory.
+
+
 @pytest.mark.parametrize(
-    ("write_data", "is_on_hub"), [(write_csv, False), (write_lance, True), (write_delta, False)]
+    ("write_data", "is_on_hub"),
+    [(write_csv, False), (write_lance, True), (write_delta, False), (write_iceberg, False)],
 )
 def test_job_is_exact(hub, tmp_path, monkeypatch, capsys, write_data, is_on_hub):
     monkeypatch.chdir(tmp_path)
@@ -64,21 +76,24 @@ def test_job_is_exact(hub, tmp_path, monkeypatch, capsys, write_data, is_on_hub)
     assert [row.row_id for row in iterate_bad_rows("job")] == [400] * (write_data is write_csv)
 
 
-def run_example(name, *arguments):
-    """Return the count of rows that it prints, and their columns."""
-    command = [sys.executable, Path(__file__).parents[2] / "examples" / name, *arguments]
-    result = subprocess.run(command, capture_output=True, text=True)
-    assert result.returncode == 0, result.stderr
-    row_count = sum(map(int, re.findall(r"(\d+) rows", result.stdout)))
-    return row_count, set(re.findall(r"'(\w+)':", result.stdout))
+def parse_row_count_and_columns(output):
+    row_count = sum(map(int, re.findall(r"(\d+) rows", output)))
+    return row_count, set(re.findall(r"'(\w+)':", output))
 
 
 def test_lance_example_omits_deleted_rows_and_other_columns(tmp_path):
-    assert run_example("read_lance.py", tmp_path) == (990, {"id", "text"})
+    output = run_example("read_lance.py", tmp_path)
+    assert parse_row_count_and_columns(output) == (990, {"id", "text"})
+
+
+def test_partitioned_tables_example_has_the_partition_column(tmp_path):
+    lines = run_example("read_partitioned_tables.py", tmp_path).splitlines()
+    assert lines == [f"{name}: 300 rows in de, 600 rows in en" for name in ("delta", "iceberg")]
 
 
 def test_hub_example_reads_its_revision(hub, tmp_path):
     commit = hub.create_commit({"train/a.jsonl": encode_rows(ROWS)})
     hub.create_commit({"train/a.jsonl": encode_rows(ROWS[:5])})
     url = f"{REPOSITORY_URL}@{commit}/train"
-    assert run_example("read_hub.py", url, tmp_path / "index") == (900, {"id", "text", "lang"})
+    output = run_example("read_hub.py", url, tmp_path / "index")
+    assert parse_row_count_and_columns(output) == (900, {"id", "text", "lang"})
