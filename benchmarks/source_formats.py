@@ -1,7 +1,7 @@
-"""Time a shuffled epoch of CSV, Lance, Delta Lake and hf:// data, beside each one's usual reader.
+"""Time a shuffled epoch of CSV, Lance, Delta Lake, Iceberg and hf:// data, beside their readers.
 
-The peers need an environment with `datasets`, `pylance` and `deltalake`. The Hub is the tests'
-loopback server. Each trial is a new process, which checks that it has received every row once.
+The peers need an environment with `datasets`, `pylance`, `deltalake` and `pyiceberg`. The Hub is
+the tests' loopback server. Each trial is a new process, which checks that it gets every row once.
 """
 
 import argparse
@@ -18,7 +18,9 @@ import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
 from deltalake import write_deltalake
+from pyiceberg.catalog.memory import InMemoryCatalog
 
+from benchmarks.harness.report import format_range, print_table
 from tests.support.hub_server import REPOSITORY_URL, run_hub_server
 
 _SHARD_COUNT = 4
@@ -53,6 +55,14 @@ rows = (r for i in range(0, row_count, 4096) for r in table.take(order[i : i + 4
 import deltalake
 batches = deltalake.DeltaTable(data).to_pyarrow_dataset().to_batches(batch_size=1024)
 rows = (row for batch in batches for row in batch.to_pylist())
+""",
+    ),
+    "iceberg": (
+        "pyiceberg, unshuffled",
+        """
+import glob, pyiceberg.table
+table = pyiceberg.table.StaticTable.from_metadata(max(glob.glob(f"{data}/metadata/*.json")))
+rows = (row for batch in table.scan().to_arrow_batch_reader() for row in batch.to_pylist())
 """,
     ),
     "hub": (
@@ -91,13 +101,19 @@ def write_formats(table: pa.Table, directory: Path) -> dict[str, bytes]:
         files[f"{number}.parquet"] = sink.getvalue().to_pybytes()
     lance.write_dataset(table, directory / "lance", max_rows_per_file=shard_length)
     write_deltalake(directory / "delta", table, partition_by=["lang"])
+    with InMemoryCatalog("benchmark", warehouse=str(directory)) as catalog:
+        catalog.create_namespace("data")
+        iceberg = catalog.create_table("data.rows", table.schema, f"file://{directory}/iceberg")
+        iceberg.update_spec().add_identity("lang").commit()
+        iceberg.append(table)
     return files
 
 
-def time_program(python: str, code: str, directory: str, variables: dict[str, str]) -> float:
-    start_time = time.monotonic()
+def time_program(python: str, code: str, directory: str, variables: dict[str, str]) -> list[float]:
+    """Return the wall time, and the CPU time of the process and the children that it waited for."""
+    start_time, start_cpu = time.monotonic(), sum(os.times()[2:4])
     subprocess.run([python, "-c", code], cwd=directory, env=os.environ | variables, check=True)
-    return time.monotonic() - start_time
+    return [time.monotonic() - start_time, sum(os.times()[2:4]) - start_cpu]
 
 
 def main() -> None:
@@ -109,7 +125,7 @@ def main() -> None:
     for row_count in arguments.row_counts:
         with TemporaryDirectory() as root, run_hub_server() as (hub, variables):
             hub.create_commit(write_formats(table := create_table(row_count), Path(root)))
-            print(f"{row_count:,} rows, {table.nbytes / 1e6:.0f} MB: index, epoch, peer (seconds)")
+            rows = []
             variables |= {"HF_HOME": root, "HF_DATASETS_DISABLE_PROGRESS_BARS": "1"}
             variables |= {"HF_HUB_ETAG_TIMEOUT": "10", "HF_HUB_DOWNLOAD_TIMEOUT": "10"}  # Defaults.
             for name, (peer_name, peer_code) in _PEERS.items():
@@ -125,8 +141,10 @@ def main() -> None:
                 for _ in range(arguments.repeats):
                     with TemporaryDirectory() as directory:
                         trials.append([time_program(*p, directory, variables) for p in programs])
-                ranges = (f"{min(times):.1f}-{max(times):.1f}" for times in np.transpose(trials))
-                print(f"  {name}: {', '.join(ranges)} ({peer_name})", flush=True)
+                for unit, columns in zip(("wall", "CPU"), np.transpose(trials), strict=True):
+                    rows.append([name, unit, *map(format_range, columns), peer_name])
+            title = f"{row_count:,} rows, {table.nbytes / 1e6:.0f} MB, in seconds"
+            print_table(title, ["Source", "Time", "Build", "Epoch", "Peer", "The peer"], rows)
 
 
 if __name__ == "__main__":
