@@ -262,6 +262,8 @@ def consume_batches(loader, start, arguments, recorder):
             failure_probability = min(0.01, 0.07 / arguments.process_count) * start.expects_faults
             if arguments.default_options:  # It must survive, and three failures in a row raise.
                 failure_probability *= len(pending_saves) % 4 == 0
+            else:  # It must reach its fault. The mean rate stays the same.
+                failure_probability *= 1.5 * bool(len(pending_saves) % 3)
             pending_saves.append(
                 save_checkpoint(loader, batch, step, recorder, failure_probability)
             )
