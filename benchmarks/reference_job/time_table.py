@@ -20,8 +20,9 @@ def _measure_cpu_shares(log: LaunchLog, start_time: float, stop_time: float) -> 
     for samples in log.machines:
         times, columns = [s.time for s in samples], np.transpose([s.cpu_seconds for s in samples])
         seconds = np.ravel([np.diff(np.interp([start_time, stop_time], times, c)) for c in columns])
-        shares.append(100 * seconds / max(seconds.sum(), 1e-9))
-    return np.array(shares)
+        if seconds.sum():  # Otherwise the machine has failed.
+            shares.append(100 * seconds / seconds.sum())
+    return np.array(shares or [[0, 0, 0, 0, 100]])
 
 
 def describe_cpu(log: LaunchLog, start_time: float, stop_time: float) -> list[str]:

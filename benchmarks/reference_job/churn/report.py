@@ -48,7 +48,7 @@ def list_intervals(entries: list[LogEntry]) -> list[Interval]:
             intervals.append(Interval(entry, world_size, []))
         elif isinstance(entry, StepEntry):
             intervals[-1].steps.append(entry)
-            world_size = entry.world_size
+            world_size = intervals[-1].steps[0].world_size  # A failed host misses the last step.
     return [interval for interval in intervals if interval.steps]
 
 
