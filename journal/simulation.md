@@ -112,3 +112,6 @@ The simulator found no wrong row, cursor or bad-row list.
 | 5041764 | The oracle expected an outcome from a worker that could not know of the new group before its timeout. | The oracle waits for that worker's next group. |
 | 5036306 | The oracle gave a skip the rows of a rewound group, although the last model ended before that step. | The oracle counts that as ambiguous. |
 | 5601732 | A rival group started late, so two coordinators each saw itself as the next group's leader. One fenced the other 0.1 s after the members had cancelled their joins. | It checks for that after its reads of the log. |
+| 5211412 | The same, after a commit had delayed the append. | It checks before every append, unless it leads the newest group. |
+| 5212167 | A launch's 70 sequential reads outlasted a join timeout of 3 s. | The oracle accepts that on the slowest store. |
+| 5213880 | A partly skipped row had other tokens in one launch, and its first ones again in the next. The loader listed its rest as dropped, as the manual says, but the model delivers it. | **None.** The model is unchanged. |

@@ -325,3 +325,7 @@ def test_group_that_is_abandoned_during_a_conflict_fences_no_other(store, monkey
     with pytest.raises(GroupError, match="a member has left"):
         standby.start_group(2, 0, True, run_number, is_abandoned=lambda: bool(reads))
     leader.group_log.check_fence()
+    standby.follow_log()
+    with pytest.raises(GroupError, match="a member has left"):  # Now without a conflict.
+        standby.start_group(2, 0, True, run_number, is_abandoned=lambda: True)
+    leader.group_log.check_fence()

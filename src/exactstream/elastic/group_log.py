@@ -188,6 +188,9 @@ class GroupLog(LogUser):
                 if self._last is known:
                     raise
                 continue
+            # Another coordinator may have started the group during this one's earlier requests.
+            if (has_conflicted or not self._writer) and is_abandoned():
+                raise GroupError("a member has left before the group could start")
             if self._append_group_record(record):
                 break
             # A group can commit faster than this one prepares its record.
@@ -195,8 +198,6 @@ class GroupLog(LogUser):
                 self._advance_to_record(self._fence_run(read_record(self.store, record.number)))
             else:
                 self._find_log_end()
-            if is_abandoned():  # Another coordinator may have started it during those reads.
-                raise GroupError("a member has left before the group could start")
             has_conflicted = True
         previous = self._fence.start
         is_continuation = previous is not None and previous.number == self._run_number

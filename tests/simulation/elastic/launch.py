@@ -163,7 +163,9 @@ class Launch:
         if self._is_injected(error):
             return True
         if isinstance(error, GroupError):
-            return not self.is_undisturbed(group)
+            # This store's reads are sequential, and those of a launch can outlast a short join.
+            is_slow = "waits for the checkpoint location" in text and self.simulation.is_store_slow
+            return (is_slow and not group.has_survivor) or not self.is_undisturbed(group)
         if isinstance(error, ConfigurationError):
             is_too_late = not self.order and monitor.has_takeover_since(self)
             return is_too_late or monitor.may_refuse_start(group)

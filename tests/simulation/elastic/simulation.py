@@ -82,6 +82,10 @@ class ElasticSimulation(Simulation):
         """Return for how long a coordinator's event loop collects messages."""
         return self._iteration_seconds * self.random.random()
 
+    @property
+    def is_store_slow(self):
+        return self._max_latency_seconds > 0.05
+
     def disturb(self, seconds):
         """Allow groups that form until then to fail."""
         end_time = self.scheduler.time + seconds + _SETTLING_SECONDS
