@@ -49,9 +49,11 @@ def write_report(cli, location, directory):
 def test_job_through_a_kill_and_a_resize(tmp_path, cli):
     job = ConsumeJob(tmp_path)
     job.generate_source("default", 800)
-    options = "--global-batch-size 10 --wait-for-checkpoints --grace-period 0 --step-time 0.03"
-    assert job.run_processes(3, f"{options} --inject-fault kill:mid-step:12").returncode
-    result = job.run_processes(2, f"{options} --elastic --resize 20:4")
+    options = "--global-batch-size 10 --wait-for-checkpoints --step-time 0.03"
+    fault = "--grace-period 0 --inject-fault kill:mid-step:12"
+    assert job.run_processes(3, f"{options} {fault}").returncode
+    # The grace period also follows a finished job, whose workers must close their loaders.
+    result = job.run_processes(2, f"{options} --grace-period 120 --elastic --resize 20:4")
     assert result.returncode == 0, result.stderr
     status = cli.get_json("status", job.checkpoint_location, "--watch")
     changes = [(change["kind"], change["step"]) for change in status["changes"]]
