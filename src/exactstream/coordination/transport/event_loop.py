@@ -4,12 +4,24 @@ import asyncio
 from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
 from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
 from exactstream.coordination.channel import get_heartbeat_seconds
 from exactstream.coordination.transport.clock import RunningClock
 from exactstream.options import TimeoutOptions
 from exactstream.threads import DaemonThreadPool
+
+_OWN_DIRECTORIES = (Path(__file__).parents[2], Path(asyncio.__file__).parent)
+
+
+def _is_foreign_task(future: object) -> bool:
+    """A library's finalizer, as in s3fs, can start a task in any thread that collects garbage."""
+    coroutine = future.get_coro() if isinstance(future, asyncio.Task) else None
+    code = getattr(coroutine, "cr_code", None)
+    return code is not None and not any(
+        map(Path(code.co_filename).is_relative_to, _OWN_DIRECTORIES)
+    )
 
 
 def submit_blocking_task(
@@ -93,7 +105,8 @@ class SupervisedLoop:
 
     def _handle_loop_error(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
         # With "socket", `accept` failed for lack of resources, and asyncio tries it again.
-        if (error := context.get("exception")) and "socket" not in context:
+        is_fatal = "socket" not in context and not _is_foreign_task(context.get("future"))
+        if is_fatal and (error := context.get("exception")):
             self._handle_failure(error)
         else:
             loop.default_exception_handler(context)
