@@ -199,6 +199,7 @@ An entry describes the code at its time, and later ones can replace it. The [man
 - [Two stalls of elastic jobs on slow stores](elastic-stalls.md)
 - [Goodput over whole epochs, with two workers a core](goodput-under-churn.md)
 - [The life of a corpus](corpus-lifecycle.md)
+- [New kinds of job, beside their peers](new-kinds-of-job.md)
 - [The reference job](reference-job.md)
 - [Resumes on one machine](one-machine-resumes.md)
 - [Resumes of other loaders on the slow store](peer-resumes.md)

@@ -45,7 +45,7 @@ Listings are not used, since a stale one would drop a recorded change.
 ## Measurements
 
 `python -m benchmarks.live_weights --step-seconds 0.01`: one worker, local files, no transform, three alternated runs of each kind on a loaded machine.
-No peer was timed. The restart is a checkpoint and a new loader in the same process, which is its cheapest case.
+[A later entry](new-kinds-of-job.md#live-weights) times LitData. The restart is a checkpoint and a new loader in the same process, which is its cheapest case.
 
 | Rows per source | Job | Seconds to the answer | Steps to the effect | Longest wait, ms | Restart, ms |
 |---|---|---|---|---|---|
