@@ -11,13 +11,14 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import chain
 
+from exactstream.coordination.coordinator.audited_planner import AuditedPlanner
+
 from benchmarks.harness.report import format_range, print_table
 from benchmarks.scale.hosts import HostPool
 from exactstream.checkpoint.bad_rows import encode_bad_rows
 from exactstream.checkpoint.encoding import read_referenced_object
 from exactstream.checkpoint.manifest import read_manifest
 from exactstream.checkpoint.run_log import RunLog, RunLogSettings
-from exactstream.coordination.coordinator.audited_planner import AuditedPlanner
 from exactstream.coordination.coordinator.collector import CheckpointCollector
 from exactstream.coordination.messages import CursorReport, RunSettings
 from exactstream.order.state import BadRow, JobSettings, SourceCursors, SourceSettings
