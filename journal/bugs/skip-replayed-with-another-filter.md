@@ -24,3 +24,6 @@ before that. Withholding the planner's confirmations instead was rejected: a sin
 Other runs are unchanged.
 
 **Test.** `tests/checkpoint/skips/test_skip_filters.py`.
+
+**A refusal for older runs failed.** Refusing every replay whose new filter has no sample also refused a current run that was killed before its
+first step (`python -m tests.simulation --seed 673`). A skip's definition does not say which release made a run, so that case stays a known issue.

@@ -127,7 +127,7 @@ def test_repeated_skip_needs_no_filter_of_a_run_that_omitted_its_steps(arguments
     assert set(steps[5]).isdisjoint(list_row_ids(run_steps(arguments)[0]))
 
 
-@pytest.mark.usefixtures("with_and_without_step_log")
+@pytest.mark.usefixtures("fails_without_step_log")
 def test_skip_of_an_older_run_without_a_checkpoint_needs_its_filter(arguments):
     _, checkpoint = run_steps(arguments, 2)
     steps = read_steps(arguments, 4, 8)
@@ -136,18 +136,3 @@ def test_skip_of_an_older_run_without_a_checkpoint_needs_its_filter(arguments):
     with suppress(TransformError):
         delivered = {i for row_ids in read_steps(arguments, 2).values() for i in row_ids}
         assert all(delivered.isdisjoint(steps[step]) for step in range(5, 9))
-
-
-@pytest.mark.usefixtures("without_step_log")
-def test_skip_without_a_sample_of_its_filter_can_be_repeated_with_one(arguments):
-    _, checkpoint = run_steps(arguments, 2)
-    steps = read_steps(arguments, 4, 8)
-    shutil.rmtree(f"{(location := arguments['checkpoint_location'])}/run-samples")
-    skip_steps(arguments, checkpoint, range(5, 9))
-    with pytest.raises(TransformError, match="take one step with that filter"):
-        read_steps(arguments, 4)
-    skip_steps(arguments, checkpoint, range(0))
-    read_steps(arguments, 4, 1)
-    run_number = read_last_record(open_store(location)).number
-    skip_steps(arguments, checkpoint, range(5, 9), run_number=run_number)
-    assert read_steps(arguments, 4, 4) == {step: steps[step] for step in (2, 3, 4, 9)}

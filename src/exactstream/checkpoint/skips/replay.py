@@ -25,7 +25,7 @@ from exactstream.order.live_weights import WeightChange
 from exactstream.order.schedule_base import compute_shares
 from exactstream.order.settings import JobSettings
 from exactstream.order.splits import count_positions
-from exactstream.order.state import JobState, get_job_epoch, list_required_sources
+from exactstream.order.state import JobState, get_job_epoch
 from exactstream.order.step_rows import decode_fragments, encode_fragments, list_positions
 
 RESTORE_REMEDY = "Restore the transform, the filter, and their libraries and settings"
@@ -130,13 +130,6 @@ class SkipResolver:
                 f"replaying them, which needs {missing}. Start the job once with that, and make "
                 "the change at the next start; or run `exactstream rollback --cancel-skips`"
             )
-        if name := _find_unverified_filter(run.settings, self._saved_settings, state):
-            raise TransformError(
-                f"the replay cannot find the rows of skip_steps {start}:{stop}: their run added "
-                f"the filter of source {name!r} and stored no sample of it, so this run may have "
-                "another. Run `exactstream rollback --cancel-skips`, take one step with that "
-                "filter, and repeat the skip with that run's --run-number"
-            )
         self._start_state, self._task = state, task
         keys = {source.name: source.exclusion_key for source in settings.sources}
         self._has_new_exclusions = any(
@@ -234,15 +227,6 @@ def _has_short_split(settings: JobSettings, state: JobState) -> bool:
         for table, cursors in zip(state.split_tables, state.cursors, strict=True)
         for ranges, cursor in zip(table, cursors.cursors, strict=True)
     )
-
-
-def _find_unverified_filter(
-    replayed: JobSettings, saved: JobSettings, state: JobState
-) -> str | None:
-    """Return a source with a new filter that no sample identifies, as before format 4."""
-    names = {source.name for source in replayed.sources if source.has_filter}
-    names -= {source.name for source in saved.sources if source.has_filter} | state.samples.keys()
-    return next((name for name in list_required_sources(replayed, state) if name in names), None)
 
 
 def _find_missing_argument(replayed: JobSettings, own: JobSettings, state: JobState) -> str | None:
