@@ -28,6 +28,9 @@ def compare_with_zephon(workspace: Workspace, corpus: Corpus, cores: list[int]) 
         run_loader = partial(version.run_trial, "trials.packing:pack_token_files", cores=cores)
         run_loader(arguments | index | {"checks_content": True})
         candidates[version.name] = partial(run_loader, arguments | index)
+        if not version.source_directory:
+            run_loader(arguments | index | {"checks_content": True, "is_factory": True})
+            candidates["factory"] = partial(run_loader, arguments | index | {"is_factory": True})
     if workspace.includes_peers:
         location = workspace.convert_files("zephon", corpus.write_files("parquet"))
         arguments |= {"location": location, "max_seconds": 8}
@@ -112,6 +115,6 @@ def run_benchmark(workspace: Workspace) -> None:
     if workspace.repeat_count:
         print_table(
             "Million packed tokens/s on one core",
-            ["Files", "exactstream", *["Compared with", "Ratio"] * len(workspace.versions)],
+            ["Files", "exactstream", *["Compared with", "Ratio"] * (len(workspace.versions) + 1)],
             workspace.map_over_cores(lambda name, cores: [name, *cases[name](cores)], cases),
         )

@@ -49,14 +49,14 @@ class VirtualIndex:
         index = open_index(self._template.location, root_data=self._root_data)
         index.index_store.read_range = self._read_range
         index.index_store.read_object = {layout.ROOT_NAME: self._root_data}.__getitem__
-        index.index_store._mount.is_network = is_remote
+        index.index_store._find_mount().is_network = is_remote
         return index
 
     def _create_root(self, file_count: int) -> layout.Root:
         root = read_root(self._template.index_store)
         for name in ("row", "file", "block", "stored_byte", "decoded_byte", "sidecar_byte"):
             setattr(root, f"{name}_count", getattr(root, f"{name}_count") * file_count)
-        root.blocks_per_segment = length = publish._choose_segment_length(root)
+        root.blocks_per_segment = length = publish._choose_segment_length(root, None)
         root.segments_per_page = -(-publish._MIN_BLOCKS_PER_PAGE // length)
         block_ids = np.append(np.arange(0, root.block_count, length), root.block_count)
         row_counts = np.diff(self._find_positions(block_ids))

@@ -17,13 +17,18 @@ from benchmarks.readers.common import SEQUENCE_LENGTH, SEQUENCES_PER_BATCH
 _SEPARATOR_TOKEN_ID = 50_256
 
 
-def pack_token_files(index_location: str, expected_path: str, checks_content=False) -> float:
+def pack_token_files(
+    index_location: str, expected_path: str, checks_content=False, is_factory=False
+) -> float:
     """Return tokens/s. Like Zephon, this adds no separator."""
     import pyarrow.parquet  # noqa: F401  No loader's imports are timed.
 
+    from exactstream import TransformFactory
+
+    transform = TransformFactory(itemgetter, "tokens") if is_factory else itemgetter("tokens")
     expected = np.load(expected_path)
     checksums, token_count, start_time = [0] * len(expected), 0, time.perf_counter()
-    for sequence in _iterate_sequences(index_location, itemgetter("tokens"), None):
+    for sequence in _iterate_sequences(index_location, transform, None):
         token_count += len(sequence.token_ids) - sequence.padding_token_count
         if checks_content:
             _update_checksums(checksums, sequence)
