@@ -32,4 +32,4 @@ With the same job, the first step took 14.3 s where nothing was saved, and 5.2 s
 ## What remains
 
 A book that starts within the first steps of a resume still stalls it for its whole transform. With books of 100 MB, two resumes
-had their first step after 4.4 and 5.6 s. The second then waited 101 s within ten steps, probably for such a book; I did not confirm that.
+had their first step after 4.4 and 5.6 s. The second then waited 101 s within ten steps. Its checkpoint is at step 170, and the delivered rows show that a book starts at step 176.

@@ -95,9 +95,9 @@ alternated the three jobs of a case. 12 workers take 2,048 rows a step from the 
 
 | Seconds from the imports to the first step | Target | Static | Elastic | 0.2 |
 |---|---|---|---|---|
-| `sources-500`: first launch | 8 | **8.7** (8.6-8.9) | **11.7** (11.4-11.7) | |
-| Its resume | 5 | **6.5** (6.4-6.9) | **10.8** (10.4-11.0) | |
-| Its resume as 12 machines | 5 | **6.8** (6.5-7.4) | **10.9** (10.8-10.9) | |
+| `sources-500`: first launch | 8 | **8.7** (8.6-8.9) | **11.7** (11.4-11.7) | 59, 61 |
+| Its resume | 5 | **6.5** (6.4-6.9) | **10.8** (10.4-11.0) | 10.3, 10.7 |
+| Its resume as 12 machines | 5 | **6.8** (6.5-7.4) | **10.9** (10.8-10.9) | 17.6, 18.5 |
 | `books-10mb`, six resumes | 4 | 3.5 (3.4-3.7) | **5.0** (4.6-5.4) | 14.6 (13.9-15.2) |
 | `only-books`, six resumes | 4 | 3.6 (3.4-**4.1**) | **5.3** (5.2-5.6) | 24.9 (24.7-25.5) |
 | `books-100mb`, six resumes | 4 | **4.2** (3.9-4.4) | **5.7** (5.5-6.4) | |
@@ -110,7 +110,8 @@ alternated the three jobs of a case. 12 workers take 2,048 rows a step from the 
 | `long-history`: early | | 1.4 (1.1-1.4) | 2.7 (2.0-2.8) | 1.5 (1.2-2.3) |
 | After 58,600 checkpoints | As early | 1.1 (1.0-1.2) | 1.9 (1.6-2.6) | 6.8 (6.6-7.5) |
 
-Later waits add 0.3 to 0.9 s to a static resume with books, and 4 to 29 s in 0.2. The three jobs of `long-history` ran one after another.
+Later waits add 0.3 to 0.9 s to a static resume with books, and 4 to 29 s in 0.2. With 500 sources, they add up to 0.4 s, and 7 to 9 s to a resume of 0.2.
+The three jobs of `long-history` ran one after another, and 0.2's `sources-500` ran later, beside two other cases.
 
 | Milliseconds a step, in a launch's last third | Target | Static | Elastic | 0.2 |
 |---|---|---|---|---|
@@ -119,8 +120,21 @@ Later waits add 0.3 to 0.9 s to a static resume with books, and 4 to 29 s in 0.2
 | `shrink` | 520 | 503 (502-515) | 503 (502-510) | 691 (684-700) |
 | `small-sources`, with a round trip of 50 ms | 520 | **708** (650-826) | **1,192** (1,162-1,200) | 1,309 (1,295-1,310) |
 | `fast-steps`: 512 rows a worker every 10 ms | 11 | **13.9** (13.7-23.1) | **13.8, 14.5** | 34.8 (34.1-37.9) |
+| The same at 5e11680b | 11 | **13.8, 14.7** | **16.4, 22.2** | |
+| `checkpoint-every-5ms`, 4 workers, at 5e11680b | 10 | 8.7, 8.9 | 8.0, 8.0 | Not finished |
+| The same with 12 workers | 10 | 8.0, 8.5 | 8.3, 8.5 | Not finished |
 
-In the third run of this table, the threads waited 913 s for the host, against 3 and 7 s. It has the slowest static figures.
+In the third run of the first five rows, the threads waited 913 s for the host, against 3 and 7 s. It has the slowest static figures. The last three rows ran twice,
+three cases at once. Three times, 0.2 did not finish the checkpoint case, with its 1,800 steps and their check, in 300 s.
+
+Two changes were alternated with 0b3d74b0, which precedes them, as static jobs:
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| 797a02ac passes split tables as MessagePack, and skips the step log's empty columns | `sources-500`, six resumes, s | 7.1 (6.8-7.2) | 6.7 (6.4-7.4) |
+| 4c2a21c5 checks a group commit's splits once, and names resume blocks only in its last manifest | `checkpoint-every-5ms`, 4 workers, ms | 9.9, 10.0 | 8.7, 8.9 |
+
+Both gains are small. The first is within the ranges. The second did not show with 12 workers, whose coordinator has its own process, and two earlier runs of 0b3d74b0 took 8.6 and 9.5 ms.
 
 | Miss | What stands in the way |
 |---|---|
@@ -131,3 +145,67 @@ In the third run of this table, the threads waited 913 s for the host, against 3
 | A slow worker in a static job | Its splits cannot move, so only more processes help. |
 | Small sources | A step has [seven exchanges](steady-state.md) with the planner, which take 0.35 s, plus the workers' time to apply each phase. An elastic job also writes each phase to the store. |
 | Steps of 10 ms | One process reads, decodes, transforms and encodes a worker's rows under one GIL. In a profile, the decoder and the calls have 26% of it, reads 13%, planning and opening blocks 12%, and writing steps 10%. |
+
+## Throughput
+
+At 5e11680b. `python -m benchmarks throughput --scale 0.5 --versions CHECKOUT` ran its 12 cases at once, on a thread each, beside `packing`. Figures are thousand
+rows per CPU second of all processes, for local files. The roofline decodes the original files in order. The fastest other loader is datasets 5.3.0, except for LitData on long Arrow rows.
+
+| Files | exactstream | 0.2 | Roofline | Fastest other loader | Ratio to it |
+|---|---|---|---|---|---|
+| JSON Lines, 16 KB | 39.2 (37.9-39.5) | 39.7 (36.8-40.0) | 94.7 | 26.2 (24.2-27.6) | 1.50 |
+| gzip, 16 KB | 30.6 (28.4-31.1) | 29.6 (28.9-31.3) | 27.3 | 8.11 (8.11-8.56) | 3.78 |
+| zstd, 16 KB | 29.7 (29.0-30.8) | 30.7 (29.8-31.9) | 31.1 | 13.5 (11.1-13.6) | 2.21 |
+| Parquet, 16 KB | 20.3 (17.8-20.8) | 20.4 (20.3-21.8) | 25.0 | 17.4 (14.1-17.7) | 1.17 |
+| Arrow, 16 KB | 34.2 (33.7-34.5) | 36.8 (32.3-37.9) | 181 | 69.9 (61.4-80.9) | **0.49** |
+| JSON Lines, 500 B | 279 (257-282) | 275 (256-288) | 1,079 | 307 (298-309) | **0.91** |
+| gzip, 500 B | 304 (277-308) | 313 (301-313) | 598 | 167 (158-172) | 1.82 |
+| zstd, 500 B | 315 (284-322) | 306 (290-318) | 558 | 218 (213-224) | 1.44 |
+| Parquet, 500 B | 240 (215-248) | 241 (226-251) | 471 | 270 (266-270) | **0.89** |
+| Arrow, 500 B | 281 (266-287) | 275 (273-286) | 1,388 | 466 (455-481) | **0.60** |
+| JSON Lines with a plain callable, 16 KB | 16.3 (15.1-17.0) | 18.6 (18.6-19.6) | 97.3 | 25.7 (25.7-25.8) | **0.63** |
+| The same, 500 B | 82.9 (78.8-83.0) | 84.4 (69.8-89.9) | 970 | 367 (324-375) | **0.23** |
+
+The geometric mean is **1.02** of the fastest other loader's speed, and 1.04 for 0.2. The target is 2, with no case below 1. The earlier means of 0.83 and 0.85
+were measured without compiled bytecode on a busier machine, so most of the difference is no gain. With a `TransformFactory`, the last two cases reach 19.5 and 89.8.
+
+Without a transform, a profile of the three slow cases of Arrow and JSON Lines has 24 to 38% of its samples in fetching each row from one of thousands of open blocks and
+creating its values, and no other line above 12%. With one, each result is also pickled and crosses one or two process boundaries, which the peers' threads avoid.
+
+`python -m benchmarks packing --scale 0.5 --versions CHECKOUT` ran in the same way:
+
+| Million packed tokens/s | exactstream | 0.2 | Compared with | Target |
+|---|---|---|---|---|
+| Parquet with a plain callable, 4,000 tokens a row | **26.8** (24.6-28.9) | 55.7 (55.7-56.0) | Zephon: 16.0 | 80 |
+| The same, 125 a row | 4.68 (4.52-4.70) | 13.8 (13.6-14.1) | Zephon: 2.13 | |
+| Flat uint16, 1,000 a row | **129** (112-135) | 136 (125-140) | | 250 |
+| The same from a shuffled copy | **127** (126-129) | 128 (117-133) | | 250 |
+| Flat uint16, 125 a row | **51.1** (49.8-51.3) | 51.2 (47.8-51.7) | | 250 |
+| Text with GPT-2, tokenizers 0.23 | 0.30 (0.16-0.32) | 0.26 (0.24-0.28) | The tokenizer alone: 0.44 | |
+| The same, tokenizers 1.0 | 9.0 (6.6-10.6) | 10.8 (8.0-11.0) | The tokenizer alone: 16.9 | |
+
+**A plain callable on a column of token arrays has 0.48 and 0.34 of 0.2's speed.** Each array is pickled for the fork, and again on its way back, because only JSON rows
+[travel as stored bytes](plain-callables.md#the-cost-of-the-fork). ce95a865 was as slow. [The token path](token-path.md) has the limits of flat files.
+
+## Builds and appends
+
+At 5e11680b, each on 16 threads at the same time, alternated with 0.2.
+`python -m benchmarks.indexing_cost --python OLD --python NEW --processes 12 long:3 short:3` gives CPU seconds per decoded GB. The limit is one decompression and one compression.
+
+| Rows | Limit | 0.2 | Now | Target | With key columns | Target | MiB of a process: 0.2; now | Size over the files' |
+|---|---|---|---|---|---|---|---|---|
+| 16 KB, zstd | 5.5 | 21.5 (21.3-21.7) | **12.9** (11.7-14.2) | 10 | **12.3** (12.2-12.3) | 9 | 170; 137 | 1.15 |
+| 500 B, zstd | 5.0 | 58.6 (58.4-64.6) | 22.0 (21.7-23.3) | 25 | **17.8** (17.2-18.2) | 15 | 159; 564 | 1.86 |
+
+These corpora have 3 GB, and the figures include the starts of the processes. [The journal](build-speed.md) has where a build's time goes.
+
+`python -m benchmarks.indexing_appends --python OLD --python NEW --processes 12 800:2000:500` builds on MinIO. Each cell has the medians of CPU seconds, requests and megabytes.
+Appends are in percent of the first build, and the target is 3%.
+
+| 800 files of 2,000 rows of 500 B | First build | 1% more, % | One more file, % |
+|---|---|---|---|
+| 0.2 | 104; 21,590; 1,483 | 4.3; 12.3; 8.8 | 4.3; 12.4; 8.9 |
+| Now | 35; 2,958; 603 | 1.8; **6.8**; 2.6 | 1.7; 6.5; 2.6 |
+| With key columns | 30; 2,965; 579 | 1.5; **6.1**; 1.9 | 1.5; 6.1; 1.9 |
+
+Adding one file takes 193 requests and adding eight takes 201, so the miss is a build's fixed requests.

@@ -57,7 +57,7 @@ The fork is the default: its failures are errors with a remedy, the thread's are
 ## What the fork needed
 
 - **It only transforms.** obstore's runtime does not survive a fork, and a second loader is created after the first has started it. So the pipeline process
-  stays a new interpreter, and sends rows to the fork. That costs 10 us of CPU a row.
+  stays a new interpreter, and sends rows to the fork. [That has a cost](#the-cost-of-the-fork).
 - **It outlives a pipeline.** `load_state_dict` and a skip's replay connect a new pipeline process to the same fork. A second fork would have a later state.
 - **A deadlock raises.** If all its threads wait for a private futex without a timeout, none can run again. `/proc` shows that exactly. A library that polls still takes `timeout_seconds`.
 - **Descriptors.** Two forks that seek in one file, or share a keep-alive connection or a helper process, would get each other's data. Files are opened again,
@@ -84,6 +84,24 @@ result in 1.7 us instead of 5.9. The pipeline process never unpickles a result, 
 in the fork and the trainer, which finds it by that.
 
 Lost: lazy results, and the sharing of a large constant between results. Both needed the inspection.
+
+## The cost of the fork
+
+A cheap plain callable on JSON rows of 16 KB had 0.52 of 0.2's speed. A profile had a third of the pipeline process in pickling decoded rows twice, and the kernel had 32% of all samples.
+The steps below add up. Each ran at the same time as 0.2 on one core, once or twice, at a load of 60 to 140 (`python -m benchmarks throughput --cases filter`).
+
+| Share of 0.2's speed | 16 KB | 500 B |
+|---|---|---|
+| Before | 0.53 | 0.89 |
+| The process that transforms a JSON row also decodes it | 0.61 | 0.95 |
+| **Rows and results pass through a shared buffer, in calls of 4 MiB** | 0.80 to 0.88 | 0.94 |
+| Rejected: calls of 1 MiB; 256 KiB, to stay in the CPU cache | 0.69; 0.53 | 0.94; 0.88 |
+| Rejected: higher thresholds for glibc's `mmap` and trim, which keep freed memory | 0.03 more | The same |
+| Rejected: the fork decodes and frees one row at a time | 0.01 to 0.03 more | 0.03 more |
+
+[On a quiet machine](measurements-0.3.md#throughput), the result is 16.3 thousand rows a second instead of 9.7, and 82.9 instead of 72.1: 0.88 and 0.98 of 0.2.
+The rest is four copies of each row that a transform in the pipeline process does not need. The pipeline still decides which rows fail to decode: the other process only
+reports that it could not, and the pipeline decodes the row again. Other formats, and JSON with `columns` or `lists_as_numpy`, are still decoded first and pickled.
 
 ## The `ImportError` with obstore
 

@@ -56,4 +56,4 @@ Each figure is one pair of simultaneous runs, at a load of 50 to 110.
 | An elastic worker finds its own items by step, and copies vectors directly | Its network thread: 5.4 to 2.5 ms for 512 rows |
 | Calls of at most 1 MiB to a fork | None, so it was removed |
 
-A plain callable on long rows still has 0.56 of 0.2's speed. The pipeline process decodes each row and pickles it for the fork. Sending the stored bytes instead was not tried.
+A plain callable on long rows then had 0.56 of 0.2's speed. [Sending the stored bytes](plain-callables.md#the-cost-of-the-fork) removed most of that.
