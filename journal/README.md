@@ -91,6 +91,7 @@ An entry describes the code at its time, and later ones can replace it. The [man
 - [Transform factories, and checking a copied transform](transform-factory.md)
 - [Where a plain callable runs, and how results are copied](plain-callables.md)
 - [Slow transforms and long rows](transform-pool.md)
+- [Measurements for release 0.3](measurements-0.3.md)
 - [Arrow tables, and the cost of a result](table-transform.md)
 - [Where `collate` runs, and who owns its result](collate-contract.md)
 - [Declared errors, and a second host for every failure](bad-row-contract.md)

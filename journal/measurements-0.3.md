@@ -24,7 +24,7 @@ python -m benchmarks.reference_job DIRECTORY --gigabytes 10 --store slow --launc
 | Requests/s in the last 30 s, with new epochs | **182** | 50 | **363** | 50 |
 
 The packed stall is the cost of `next()` itself: the slowest rank's median wait is 0.33 to 0.72 ms of a step of 502, and none exceeded 7 ms.
-The request rates include the refills after one new epoch of rows and six packed source epochs, so they are not those of full queues.
+The last launch started one new epoch of rows, at its end, and six packed source epochs. Their refills probably explain the request rates; full queues were not measured.
 The median packed commit took 0.30 s. The cause of the slow ones was not measured.
 
 ## A resume beside other loaders
@@ -141,7 +141,7 @@ Both gains are small. The first is within the ranges. The second did not show wi
 | 500 sources | A resume makes 3,370 to 3,470 requests before its first step, which take 4.9 s at 700 a second. An elastic one makes 4,100, and reads only after its start record. |
 | A new book of 100 MB | Its transform takes 100 s, and its first tokens belong to step 176 of a resume at step 170. No launch had delivered it, so no checkpoint covers saved tokens. |
 | Cold resumes | Their 2,090 to 2,180 requests take 3.0 s, and the join 0.7 to 0.9 s. |
-| Elastic launches | The join takes 1.3 to 2.1 s instead of 0.4 to 1.3, and about 2.8 s on an eighth of the store. With `expensive-rows`, the first step waits for the 16 rows that remain of its round. |
+| Elastic launches | With few sources, the join usually takes 1.3 to 2.1 s instead of 0.4 to 1.3, and about 2.8 s on an eighth of the store. With `expensive-rows`, the first step waits for the 16 rows that remain of its round. |
 | A slow worker in a static job | Its splits cannot move, so only more processes help. |
 | Small sources | A step has [seven exchanges](steady-state.md) with the planner, which take 0.35 s, plus the workers' time to apply each phase. An elastic job also writes each phase to the store. |
 | Steps of 10 ms | One process reads, decodes, transforms and encodes a worker's rows under one GIL. In a profile, the decoder and the calls have 26% of it, reads 13%, planning and opening blocks 12%, and writing steps 10%. |
@@ -186,6 +186,26 @@ creating its values, and no other line above 12%. With one, each result is also 
 
 **A plain callable on a column of token arrays has 0.48 and 0.34 of 0.2's speed.** Each array is pickled for the fork, and again on its way back, because only JSON rows
 [travel as stored bytes](plain-callables.md#the-cost-of-the-fork). ce95a865 was as slow. [The token path](token-path.md) has the limits of flat files.
+
+A factory avoids the fork, and most of that loss. This ran at 646cd6dc with `--scale 0.25 --cases parquet`, beside `rank_memory`:
+
+| Million packed tokens/s from Parquet | Plain callable | `TransformFactory` | 0.2, plain callable |
+|---|---|---|---|
+| 4,000 tokens a row | 21.1 (18.8-24.0) | 36.2 (27.8-46.3) | 45.1 (42.0-48.1) |
+| 125 a row | 3.92 (3.35-4.05) | 10.9 (9.69-11.7) | 11.4 (11.4-11.5) |
+
+## Memory
+
+`python -m benchmarks.rank_memory DIRECTORY` at 646cd6dc runs one rank on a virtual index of 40 TB, and simulates the others. Figures are MiB above the interpreter,
+with the default budget of 640. A range covers 1 and 500 sources, rows and packed, once each. `plan` is within 17% of all 36 cases, on which it was calibrated.
+
+| Ranks | 8 | 64 | 1,024 |
+|---|---|---|---|
+| In place | 534-596 | 117-223 | 20-56 |
+| A copy on a file system | 260-297 | 66-143 | 16-24 |
+| A copy on an object store | 615-630 | 128-197 | 22-29 |
+
+Real workers (`python -m benchmarks memory`) were not measured again. Each process of a transform now also has a shared buffer of up to 8 MiB, which `plan` omits.
 
 ## Builds and appends
 
