@@ -11,6 +11,7 @@ from exactstream.checkpoint.step_log.lineage_store import LineageStore
 from exactstream.errors import CheckpointError
 from tests.simulation.elastic.faults import FAULTS, ElasticFaultInjector
 from tests.simulation.elastic.simulation import ElasticSimulation
+from tests.simulation.monitor import Violation
 from tests.simulation.runner import Summary, run_schedules
 
 REQUIRED_STATES = {
@@ -133,3 +134,13 @@ def test_expired_segment_ends_only_the_group_that_appends_after_it(seed):
 def test_schedule_that_found_a_bug(seed):
     """Each fails without its fix only as long as no change of the protocol shifts its schedule."""
     assert run_schedules([seed], ElasticSimulation).failures == []
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="it chooses a new lineage")
+def test_new_coordinator_outlasts_the_expiry_of_the_checkpoint_that_it_reads():
+    ElasticSimulation(5225979).run_schedule()
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="the step starts after the dropped items")
+def test_group_joins_before_the_log_has_the_dropped_items_of_an_epoch():
+    ElasticSimulation(6027243).run_schedule()
