@@ -12,7 +12,7 @@ One run of `benchmarks.indexing_appends 1600:2000:500` at d269caeb, on a busy ma
 | One more file | 20 | 127 | 22 | |
 | 1% more, with keys | 10 | 62 | 8.6 | 3,232; 76; about 160 |
 
-[The manual](../docs/performance.md#builds-rebuilds-and-takedowns) has the results, which meet the target from about 10,000 requests of a first build on.
+[The manual](measurements-before-0.3.md#builds-rebuilds-and-takedowns) has the results, which meet the target from about 10,000 requests of a first build on.
 
 ## The limit
 

@@ -2,7 +2,7 @@
 
 **Problem.** A step lasts as long as its costliest rank, and under FSDP as long as the sum of each microbatch's costliest rank.
 "Costliest first, to the least loaded" leaves 1.4% of 1,024 ranks idle, 8% of 1,800, and up to 16% with microbatches of one sequence.
-One process plans every step, in Python, so the aim was 15 ms for 4,000 items. [Performance](../docs/performance.md#assignment-by-cost) has the current figures.
+One process plans every step, in Python, so the aim was 15 ms for 4,000 items. [Performance](measurements-before-0.3.md#assignment-by-cost) has the current figures.
 
 ## Without microbatches
 

@@ -27,4 +27,4 @@ No check of constant cost finds the loss of any one of N objects. Two options re
 | **Above 2,400 objects, list after 10 s or at the first commit.** Chosen. | The launch has fenced the previous run and delivered steps before it is refused. No row depends on these objects, and it commits nothing. |
 | Merge every 1,000 objects into one. Not built. | It removes the cause. But a merge that races with a takedown can write erased text again, and a job needs no permission to delete. |
 
-A commit within those 10 s waits for the listing. `python -m benchmarks.hard_cases long-history` has [the figures](../docs/performance.md#hard-cases-at-a-launch).
+A commit within those 10 s waits for the listing. `python -m benchmarks.hard_cases long-history` has [the figures](measurements-before-0.3.md#hard-cases-at-a-launch).

@@ -1,7 +1,7 @@
 # The speed of a first build
 
 **Problem.** A build took 18 CPU s/GB with rows of 16 KB and 55 with rows of 500 B, where zstd alone needs 5 to 6. It moved 4.7 bytes for each byte
-of the files. The targets were 9 and 15 with `key_columns`, 10 and 25 without, and 2.3 bytes. [The manual](../docs/performance.md#first-builds) has the results.
+of the files. The targets were 9 and 15 with `key_columns`, 10 and 25 without, and 2.3 bytes. [The manual](measurements-before-0.3.md#first-builds) has the results.
 
 ## Where the time went
 

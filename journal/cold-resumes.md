@@ -1,6 +1,6 @@
 # What a cold resume waits for
 
-[The manual](../docs/performance.md#hard-cases-at-a-launch) has the figures of `python -m benchmarks.hard_cases`.
+[The manual](measurements-before-0.3.md#hard-cases-at-a-launch) has the figures of `python -m benchmarks.hard_cases`.
 
 ## A step that is smaller than a round
 

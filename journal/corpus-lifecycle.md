@@ -96,7 +96,7 @@ the build's CPU time.
 ## Extrapolation to 40 TB
 
 That corpus has the same row and file counts, so the listings, the key join and the checks of `verify` cost what they did above. The rest follows the bytes. The first row adds the
-[measured](../docs/performance.md#first-builds) 9.6 CPU s/GB to the whole build above. The second scales 480,000 rows of 16,680 bytes in 2,048 files (`--scale 0.0002 --files 2048
+[measured](measurements-before-0.3.md#first-builds) 9.6 CPU s/GB to the whole build above. The second scales 480,000 rows of 16,680 bytes in 2,048 files (`--scale 0.0002 --files 2048
 --text-bytes 16650 --global-batch-size 2048 --erased-rows 1000 --build-timeout 20`), whose phases took 3 to 16 s, much of that to start processes.
 
 | CPU hours | Build | Epoch | Append 1% | `verify` |

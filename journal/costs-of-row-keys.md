@@ -2,7 +2,7 @@
 
 The old release and the new indexer, which was 1816e06 with the changes of 02061c1 and 9d3644a, ran alternately, three times each. Nothing was
 tuned. The machine had 32 cores and a load average of 100 to 810, so compare the CPU times. The
-[manual](../docs/performance.md#builds-rebuilds-and-takedowns) has the commands, the memory and the sizes.
+[manual](measurements-before-0.3.md#builds-rebuilds-and-takedowns) has the commands, the memory and the sizes.
 
 | Rows × text bytes, files | Command | CPU s, 4c9f779 | CPU s, new | Wall s, 4c9f779 | Wall s, new |
 |---|---|---|---|---|---|

@@ -54,7 +54,7 @@ line was a comment. A first row that has a rare form, or that is itself `name,no
 
 ## Time
 
-[Performance](../docs/performance.md#other-sources) has the figures. Indexing 503 MB takes twice as long as the conversion and one shuffled epoch of `datasets`,
+[Performance](measurements-before-0.3.md#other-sources) has the figures. Indexing 503 MB takes twice as long as the conversion and one shuffled epoch of `datasets`,
 which parses in C, and neither hashes rows nor lists bad ones.
 A profile put 70% of the scan in the per-line calls, so the reader now reads chunks of lines. The profiler had overstated it: a build of 160 MB fell
 only from 7.7-8.5 to 7.3-7.6 CPU seconds. The same rows as JSON Lines took 2.7 s, and as a Delta table 6.8 s.

@@ -44,5 +44,5 @@ No TPU, GPU or bucket was tested.
 
 ## Beside Grain
 
-[The figures](../docs/performance.md#jax-and-ray-train) are from three alternating runs. Grain starts and resumes 8 to 30 times sooner: it computes an index and
+[The figures](measurements-before-0.3.md#jax-and-ray-train) are from three alternating runs. Grain starts and resumes 8 to 30 times sooner: it computes an index and
 reads a row, where this loader starts a run, fences earlier ones and commits. Over 262,144 rows, the two take about the same CPU time.

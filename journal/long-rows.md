@@ -18,7 +18,7 @@ Only the last was built.
 | **Save a row when a cursor enters it, under its checksum and step** | The checkpoint authenticates the tokens, so a stale, damaged or foreign object only costs time. The writers delete what the latest checkpoint has passed. |
 
 With the same job, the first step took 14.3 s where nothing was saved, and 5.2 s in the next resume, at a load average of 45.
-[The manual](../docs/performance.md#hard-cases-at-a-launch) has the repeated runs.
+[The manual](measurements-before-0.3.md#hard-cases-at-a-launch) has the repeated runs.
 
 ## Wrong guesses and costs
 

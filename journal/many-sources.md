@@ -62,7 +62,7 @@ workers share roots. Constructors that are spread over T seconds therefore read 
 
 ## What remains
 
-[Both targets are missed](../docs/performance.md#hard-cases-at-a-launch). A static resume makes 3,370 requests before its first step, which take
+[Both targets are missed](measurements-before-0.3.md#hard-cases-at-a-launch). A static resume makes 3,370 requests before its first step, which take
 4.8 s, and the store is idle for about 1.8 s while the stores open and the state is decoded, pickled and divided. Each source has a cursor
 in each of the 2,048 splits, although most have rows in few. An elastic group takes about 3 s longer, since it reads only after its takedown check,
 its step log and its start record, and its first step waits for the samples of all sources.

@@ -20,7 +20,7 @@ The state is a file in the checkpoint, and not only a metric, so that another ru
 
 ## Beside Ray Data
 
-[The figures](../docs/performance.md#jax-and-ray-train) are from three alternating runs. Shuffling only its files was slower than `random_shuffle`, with epochs of 8.3 s (7.4-10.6) and 10.9 s (8.3-12).
+[The figures](measurements-before-0.3.md#jax-and-ray-train) are from three alternating runs. Shuffling only its files was slower than `random_shuffle`, with epochs of 8.3 s (7.4-10.6) and 10.9 s (8.3-12).
 Nearly all of Ray Data's time precedes its first batch. The harness prestarts no Ray worker, which counts against it, so the benchmark now runs the dataset once before each trial.
 The table precedes that change. With it, on a machine with a load of 120, Ray Data's first batch still took 7.3 to 10.5 s, and ours 0.6 to 1.6 s. Its resume was not measured.
 

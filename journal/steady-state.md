@@ -1,6 +1,6 @@
 # Small sources, fast steps and slow workers
 
-[The manual](../docs/performance.md#hard-cases-at-every-step) has the results.
+[The manual](measurements-before-0.3.md#hard-cases-at-every-step) has the results.
 
 ## Twenty small sources at a round trip of 50 ms
 

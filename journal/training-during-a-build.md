@@ -33,7 +33,7 @@ What the first version got wrong:
 
 ## Time
 
-[The measurement](../docs/performance.md#training-during-the-build) has one size, whose first step came after 9 s instead of 65. A second size was not measured. The first partition
+[The measurement](measurements-before-0.3.md#training-during-the-build) has one size, whose first step came after 9 s instead of 65. A second size was not measured. The first partition
 does not depend on it, but the listing does. For 40 TB, 128 files of 667 MB take about 17 CPU minutes at 12 CPU s/GB, or half a minute on 32 cores, which is an estimate.
 There the later partitions exceed `TMPDIR`, and are read twice. That cost is unmeasured; one more scan should add about half.
 
