@@ -194,6 +194,7 @@ An entry describes the code at its time, and later ones can replace it. The [man
 
 ## Measurements
 
+- [Measurements before release 0.3](measurements-before-0.3.md)
 - [Goodput](goodput.md)
 - [Resizing in place: measurements](resizing-measurements.md)
 - [The time that a change of the group costs](join-latency.md)

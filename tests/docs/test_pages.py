@@ -138,3 +138,8 @@ def test_parameter_table_matches_signature(class_name):
     cells = re.findall(r"^\| (.*?) \|", table, re.MULTILINE)
     expected_names = inspect.signature(getattr(exactstream, class_name)).parameters
     assert sorted(re.findall(r"`(\w+)`", " ".join(cells))) == sorted(expected_names)
+
+
+def test_readme_counts_the_known_issues():
+    rows = re.findall(r"^\| .*\[`test_", (REPOSITORY / "docs/known-issues.md").read_text(), re.M)
+    assert f"There are {len(rows)} [known issues]" in (REPOSITORY / "README.md").read_text()
