@@ -190,6 +190,7 @@ An entry describes the code at its time, and later ones can replace it. The [man
 - [The independent check of the exchange](exchange-check.md)
 - [The independent check of resizing in place](resizing-check.md)
 - [Test runs of the Megatron and torchtitan adapters at 503a2e6](trainer-test-runs.md)
+- [Checks of release 0.3](release-0.3.md)
 - [Design review](design-review.md)
 
 ## Measurements
