@@ -200,7 +200,7 @@ An entry describes the code at its time, and later ones can replace it. The [man
 - [Resizing in place: measurements](resizing-measurements.md)
 - [The time that a change of the group costs](join-latency.md)
 - [Two stalls of elastic jobs on slow stores](elastic-stalls.md)
-- [Goodput over whole epochs, with two workers a core](goodput-under-churn.md)
+- [Goodput over whole epochs](goodput-under-churn.md)
 - [The life of a corpus](corpus-lifecycle.md)
 - [New kinds of job, beside their peers](new-kinds-of-job.md)
 - [The reference job](reference-job.md)

@@ -1,6 +1,6 @@
 # Resizing in place: measurements
 
-[Join latency](join-latency.md) has later changes, and the causes of the waits and late wake-ups.
+[Join latency](join-latency.md) has later changes, and the causes of the waits and late wake-ups. [Later epochs](goodput-under-churn.md) reached 0.954 and 0.936.
 
 ## Questions for many machines
 

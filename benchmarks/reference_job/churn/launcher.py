@@ -39,7 +39,8 @@ def run_churn(host: Machine, checkout: Path, settings: ChurnSettings) -> None:
         error_file = stack.enter_context(error_path.open("ab"))
         if host.host_index == 0:
             (directory / "settings").write_bytes(msgspec.json.encode(settings))
-            stack.callback(_start_quorum_service(address, directory).kill)
+            # Leaving the process's block waits for its exit, since the next job needs its port.
+            stack.callback(stack.enter_context(_start_quorum_service(address, directory)).kill)
         host.barrier.wait()
         quorum = Connection(stack.enter_context(socket.create_connection(address)))
         arguments = {
