@@ -117,3 +117,4 @@ The simulator found no wrong row, cursor or bad-row list.
 | 5213880 | A partly skipped row had other tokens in one launch, and its first ones again in the next. The loader listed its rest as dropped, as the manual says, but the model delivers it. | **None.** The model is unchanged. |
 | 5225979 | Retention deleted the segments at a checkpoint while a new coordinator was reading it. That coordinator chose a new lineage, and its group's survivors got `RunSupersededError`. No row is wrong, but they must restart. It needs commits and an expiry within one read of the launch. | **None yet.** `GroupLog._read_point` should read the checkpoint again if the log has grown. |
 | 6027243 | A step followed dropped items. The log had the next epoch's phase but not those items, so a join found no position. | **None yet.** `StepLog.find_step_item` could return the position before the dropped items. |
+| 6053369 | A group rewound to before an epoch's dropped items. The only retained checkpoint followed them, at the same step, so the refusal is the documented one. The oracle compares only steps. | **None.** The oracle is unchanged. |
