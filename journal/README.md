@@ -189,6 +189,7 @@ An entry describes the code at its time, and later ones can replace it. The [man
 - [Checking assumptions and installation before the release](assumption-check.md)
 - [The independent check of the exchange](exchange-check.md)
 - [The independent check of resizing in place](resizing-check.md)
+- [The independent check of release 0.3](release-check.md)
 - [Test runs of the Megatron and torchtitan adapters at 503a2e6](trainer-test-runs.md)
 - [Checks of release 0.3](release-0.3.md)
 - [Design review](design-review.md)

@@ -155,6 +155,8 @@ a peer served a slow rank's reads (only the rows were checked), more than 7 work
 
 ## Not covered
 
+[The check of release 0.3](release-check.md) has since added split servers, takedowns and more skips to the campaign.
+
 - The simulator has at most six members, no `Pipeline` thread, no exchange sockets and no static run beside an elastic one.
   It ends a schedule if groups had different items in a skipped step, and it gives each launch its own ID.
 - An item's checksum omits the tokens of whole rows inside it.
