@@ -59,6 +59,7 @@ def main():
             f"--workers={worker_count}",
             f"--global-batch-size={BATCH_SIZE}",
             f"--log-directory={logs}",
+            "--bad-row-error=builtins.AttributeError",  # The transform raises it for a null text.
             "--prefetch-rows=20000",
             "--checkpoint-interval=20",
             "--log-level=error",
