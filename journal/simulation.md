@@ -116,5 +116,8 @@ The simulator found no wrong row, cursor or bad-row list.
 | 5212167 | A launch's 70 sequential reads outlasted a join timeout of 3 s. | The oracle accepts that on the slowest store. |
 | 5213880 | A partly skipped row had other tokens in one launch, and its first ones again in the next. The loader listed its rest as dropped, as the manual says, but the model delivers it. | **None.** The model is unchanged. |
 | 5225979 | Retention deleted the segments at a checkpoint while a new coordinator was reading it. That coordinator chose a new lineage, and its group's survivors got `RunSupersededError`. No row is wrong, but they must restart. It needs commits and an expiry within one read of the launch. | **None yet.** `GroupLog._read_point` should read the checkpoint again if the log has grown. |
-| 6027243 | A step followed dropped items. The log had the next epoch's phase but not those items, so a join found no position. | **None yet.** `StepLog.find_step_item` could return the position before the dropped items. |
+| 6027243, 6075086 | A step followed dropped items. The log had the next epoch's phase but not those items, so a join found no position. | **None yet.** `StepLog.find_step_item` could return the position before the dropped items. |
 | 6053369 | A group rewound to before an epoch's dropped items. The only retained checkpoint followed them, at the same step, so the refusal is the documented one. The oracle compares only steps. | **None.** The oracle is unchanged. |
+
+On 28d6589d, 100,000 elastic schedules from seed 6,000,000 had three failures: 6027243, 6053369 and 6075086. None had a wrong row. 6,000 with `--weights` from
+seed 6,600,000 passed, and so did 300 static ones from each of the seeds 7,000,000, 1,007,000,000, 2,007,000,000 and 3,007,000,000.
