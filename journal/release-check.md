@@ -126,3 +126,8 @@ relaxed, except as follows.
 - No fork has a pending weight change. The static campaigns have no live weights.
 - Each run of `faults.campaign` had at most a fifth of its default jobs, and the campaigns had shorter fault periods than their defaults.
 - `tests.simulation`, the trainers' checks and `full_size_job` were run by others.
+
+## The job at full size on one machine
+
+Another model ran `tests.faults.full_size_job` at 1c31f012, which has the frozen source. It delivered 4,087,804 good rows once through 1,024, 384 and 1,024 workers, and listed
+8,196 bad rows. Its first attempt stopped in the first launch: the check had not declared the `AttributeError` of a null text, as the upgrade from 0.2 requires.
