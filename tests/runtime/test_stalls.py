@@ -85,7 +85,8 @@ def test_stall_names_the_object_that_is_read(tmp_path, bucket, fault_proxy, hang
         fault_proxy.set_faults(failure="hang")
         line = wait_for_stall(job, "store", 1 if hanging_count == 1 else None)
     pattern = rf"the store: rank [{2 - hanging_count}-1] on \S+ has been reading s3:/(\S+)"
-    match = re.search(pattern + r" for ([\d.]+) s$", line)
+    suffix = r"(?: \(one of 2 such ranks\))?" if hanging_count == 2 else ""
+    match = re.search(rf"{pattern} for ([\d.]+) s{suffix}$", line)
     assert match[1] in {request.path for request in fault_proxy.get_requests()}
     assert float(match[2]) > 0
 
